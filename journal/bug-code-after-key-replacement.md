@@ -17,3 +17,6 @@ sales can share, so a buyer could have made one payment confirm both. The tag of
 transactions for 16 of its blocks, even after a key replacement.
 
 **Tests.** `state.TestOnlyAnExecutedTransactionOfAReplacedKeyIsAnswered`, `client.TestInvalidCodeDoesNotBlockTheOldOutcomeOfALaterOne`.
+
+**Open.** `TestKnownIssueOldCodeOfAReplacedKeyGetsNoAnswer`. The state could keep each account's sent checkpoint at its key replacement, and the exit could search from there. That was designed and not built:
+every answer has the account's present count, so a carrier could then follow the account for ever, and a new key is the only way to end that.

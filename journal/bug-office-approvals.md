@@ -14,11 +14,9 @@
 **Cost.** A correction must list the paid rows. A registrar cannot read a payout, so their `submit` of a removal executes it and reports the rows as unknown.
 Two offline approvers get none of the online checks. A truthful description of the old `--from` rule was considered, but would have left the worker without the money.
 
-**Open,** and not attempted again:
+**Open:**
 
 | test | why |
 |---|---|
-| `TestKnownIssuePayerOfAnUnfundedPayoutSendsASupersededRowAlone` | The same bytes are a purchase |
-| `TestKnownIssueDelayedProposalRestoresARoleLostInFormat2` | That state did not record lost roles |
-| `TestKnownIssueRoleThatTheOperatorsRestoreRevivesItsSignatures` | Offline signatures have no height |
+| `TestKnownIssuePayerOfAnUnfundedPayoutSendsASupersededRowAlone` | The ledger need never have seen the superseded amount, so the same state and bytes are a purchase, which `TestSupersededListOfAnOldPayoutPaysNoRow` requires. Rejecting both would keep a former field worker from paying any recipient until the office closes the payout |
 | `TestKnownIssuePeriodFileOfARevokedRegistrarStaysValid` | Tokens are blind and all registrars share one key, so only revoking the authority ends them |

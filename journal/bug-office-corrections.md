@@ -4,7 +4,7 @@
 
 | symptom | cause | fix | test |
 |---|---|---|---|
-| An offline correction with an old `--replaces` debited a worker for the whole payout | The ledger did not check the signed earlier source | The base binds it. An unbound base, as 0.3.0 signs it, keeps format 3's result | `TestPaidRowKeepsItsSourceAndACorrectionMustKnowThePresentOne`, `TestCorrectionThatSignsNoEarlierSourceMovesOnlyTheDifference` |
+| An offline correction with an old `--replaces` debited a worker for the whole payout | The ledger did not check the signed earlier source | The base binds it | `TestPaidRowKeepsItsSourceAndACorrectionMustKnowThePresentOne`, `TestCorrectionThatSignsNoEarlierSourceCannotChangeIt` |
 | After `--from`, a reversal gave a worker's money to the office | One source per payout | Paid rows keep theirs | The first of those |
 | A correction inherited `--repeats`, or was refused for it | Two paths copied it | It is never inherited | `TestSecondApproverIsRefusedIfTheirCommandDiffers` |
 | A correction refunded a revoked payer | Only closures were checked | Every refund is | `TestRevokedPayerSubmitsNoRevocationAndGetsNoRefund` |
@@ -18,11 +18,13 @@
 
 **Tried.** Rejecting the base of an approval that omitted a paid row also stops the "added" row, but rejects valid offline corrections (`TestCorrectionCannotReplaceAnApprovalThatLostARow`).
 
-**Open.** `TestKnownIssueOfflineClosureRefundsARevokedPayer`: only online approvers check a refund. A registrar cannot read a payout, so after their `submit` only `run` shows the reversed row.
+A registrar cannot read a payout, so after their `submit` only `run` shows the reversed row.
 
-A language-model tester found two more after these fixes. Both are open; no fix was tried.
+A language-model tester found more after these fixes.
 
-| symptom | cause | suggested fix | test |
+| symptom | cause | fix | test |
 |---|---|---|---|
-| An online second approver signs an offline proposal's future `--known-block`, and two equal issues execute | Only `newProposal` checks the block | Refuse a `KnownHeight` above the latest block in `ReviewAction` | `TestKnownIssueSecondApproverAcceptsAFutureKnownBlock` |
-| A `--from` correction that 0.3.0 proposed names the new source, but the earlier one's money pays, without a warning | `FundPayout` refunds only with a bound base, deliberately; `checkPayoutAction` accepts a new source without `Replaces.Source` | Refuse that in `checkPayoutAction`, and ask for a new proposal | `TestKnownIssueCorrectionFromBeforeTheUpgradeSpendsTheEarlierSourcesMoney` |
+| An offline closure or correction refunded a revoked payer | Only online approvers checked a refund | The ledger rejects it, and such a reversal, with outcome 31 | `TestOfflineClosureRefundsNoRevokedPayer`, `TestRevokedPayerGetsNoRefundUntilItsAccountIsFrozen` |
+| An online second approver signed an offline proposal's future `--known-block`, and two equal issues executed | Only `newProposal` checked the block | Every review does | `TestSecondApproverRefusesAFutureKnownBlock` |
+| A `--from` correction that 0.3.0 proposed named the new source, but the earlier one's money paid | An unbound base kept format 3's result | The ledger rejects a new source without a bound base | `TestCorrectionFromBeforeTheUpgradeCannotChangeTheSource`, and `TestCorrectionThatSignsNoEarlierSourceCannotChangeIt`, which asserted that result before |
+| The new office said only "3 trailing bytes" to validators of 0.3.0 | It accepted their blocks, and sent them a payout of format 4 | It refuses a state of an earlier format, and says why | `TestEndToEndNewOfficeSaysThatTheNetworkAwaitsItsUpgrade` |

@@ -21,5 +21,7 @@
 
 **Cost.** Reads wait for the next block, and for five intervals in a halt. With a clock over five minutes fast they are unknown.
 
-**Open.** `TestKnownIssueReplayedBlocksAreCurrentByASlowClock`: without a transaction of its own, the caller sees exactly what it would have seen earlier with a right clock.
-`TestKnownIssueWithheldRowIsPaidAfterAReportCalledItUnpaid`: rows have no expiry, which would mark the carried ones. Only a correction or closure withdraws them.
+**`unpaid` was never proven.** A validator that withheld an interrupted run paid its rows after a report had called them `unpaid`, and one that replayed blocks to a slow clock made paid rows look so.
+Neither can be detected: rows have no expiry, which would mark the carried ones, and the caller sees exactly what it would have seen earlier with a right clock. So the status now needs a closure, which is final in any certified block.
+Until then a row is `payable`, which claims only what the block shows. `payout report` reads closed payouts for this. Scripts that look for `unpaid` rows of an open payout must change.
+Tests: `TestRowIsUnpaidOnlyIfNoWithheldTransactionCanPayIt`, `TestReplayedBlocksMakeNoRowUnpaidByASlowClock`.

@@ -1,24 +1,34 @@
 # Rows were paid again under a new name
 
-**Found by** a language-model tester, among the documented limits (known-money 19 and 20).
+**Found by** language-model testers, in two rounds.
 
-| symptom | fix | test |
-|---|---|---|
-| A file that shared at most half of its rows with a paid one passed without a note | Online approvers see the latest payout with any equal row, and must name it if it is under six days old | `TestFileThatSharesOneRowWithARecentPayoutNeedsItsName` |
-| A paid file passed after 256 later closures | Format 4 keeps 32 of the paid rows when it deletes the others | `TestPaidFileIsRecognisedAfter256Closures` |
+**Cause.** The ledger rejected a file only if over half of its rows equalled one payout's, and `--repeats` held one name. A first fix added a check of single rows,
+but only online, at signing, for six days and for the latest payout, and kept a sample of 32 rows of each deleted payout.
 
-A digest of the deleted rows would miss the same file with one row fixed. A threshold of one row in the ledger would reject the offline approvals of any two weeks,
-and `--repeats` could not name both last week's payout and another programme's. For that reason an overlap is only a note if the ledger's rule needs the flag.
+| symptom | test |
+|---|---|
+| Two files shared half of their rows, and both were approved before either ran | `TestTwoOpenProposalsPayTheirSharedRowsOnce` |
+| A file overlapped two payouts, and `--repeats` named the later one | `TestRepeatsFlagHidesNoOverlapWithAnEarlierPayout` |
+| A payout had one acknowledged row of another, and a correction added more | `TestAcknowledgedRowHidesNoOverlapOfACorrection` |
+| Half of a paid file passed offline, or after six days | `TestHalfOfAPaidFileIsNotApprovedAgainUnderANewName`, `TestFileThatSharesOneRowWithAPayoutNeedsItsName` |
+| Part of a paid file passed after 256 later closures | `TestEveryPaidRowIsRecognisedAfter256Closures` |
 
-**Cost.** At most 512 B per deleted payout, for ever. An online approver sends the rows to each listed validator once more. Two payouts of one week with an equal row need `--repeats`.
+**Fix.** One rule at execution: a row that another payout pays is added only by an approval that covers that payout. An approval names several payouts, and a payout
+stores the names of its first approval, so last week's name covers the whole series. The review asks validators for the same function's result. The thresholds remain only for
+the replay of format 3; the six days, the sample and the special cases of corrections are deleted.
 
-**Open.** `TestKnownIssueHalfOfAPaidFileIsApprovedAgainUnderANewName`, offline or after six days, when the same bytes are a legitimate new week.
-`TestKnownIssuePartOfAPayoutIsForgottenAfter256Closures`: recognising every row needs memory in proportion to all rows ever paid.
+| option | why not |
+|---|---|
+| Name the latest payout of each row | A household that was absent for a while needs an old name, which offline approvers cannot know |
+| A name covers every earlier payout | That is the second symptom. It applies only among payouts from before format 4, which stored no names |
+| A correction's names cover others too | Last week's correction names this week, and last week's name would then cover a second copy of this week |
+| Compare accounts, whatever the amount | Every payout after the first would need the flag. It applies only if the two files have an equal row, since format 3 caught a closed payout's file with one amount changed |
+| One height per payout in place of one per corrected row | Any correction of last week would void this week's open proposal |
 
-A language-model tester then had online approvers pay rows of a payout from minutes ago again, without a note. These are open too; no fix was tried.
+**Cost.** One equal row needs `--repeats`, and so does a correction that adds a household of an earlier week. The remainder of a closed payout names that payout, not the week before.
+Deleted payouts keep each different paid row, up to 34 MB: 60,000 rows for ever at fixed amounts, or 35 more weeks if every amount is new.
 
-| trigger | cause | suggested fix | test |
-|---|---|---|---|
-| Two files share half of their rows, and both are approved before either runs | `reviewOverlap` runs only at signing | Repeat it before submission, for payouts approved after the proposal's known block | `TestKnownIssueTwoOpenProposalsPayTheirSharedRowsTwice` |
-| A file overlaps two payouts, and `--repeats` names the later one | `findOverlappingPayout` returns one ID, which `findLatestOverlap` drops | Return every overlapping payout of the last six days, and review the rows that `--repeats` does not cover | `TestKnownIssueRepeatsFlagHidesAnOverlapWithAnEarlierPayout` |
-| A payout has one acknowledged row of another, and a correction that at most doubles its rows adds more | `reviewOverlap` returns nothing if the present rows overlap too | Review the added rows regardless | `TestKnownIssueAcknowledgedRowHidesTheOverlapOfACorrection` |
+**Replaced tests.** Four tests of the thresholds now run in format 3 as `TestFormat3…`, and `TestApprovalMustCoverEveryPayoutWithAnEqualRow` has format 4's cases. A correction that names the payout whose whole file
+it adds is now accepted, since it gives no later approval a cover. The test of half a paid file expected a rejection of a draft's first transaction, which has no effect; it now checks the last one and the payment.
+
+**Open.** `TestKnownIssueRowsThatFormat3DeletedAreForgotten`: the state no longer has them, and a validator that started from a snapshot has no blocks to derive them from.

@@ -18,7 +18,9 @@ block of format 4 sets it. test/upgrade runs from all three releases, and throug
 | A payout's revision height; the digest of an incomplete approval is no base | [Delayed instructions](bug-delayed-instructions.md) |
 | No office transaction in the block that adopts the stake's roles; no row from a revoked payer | The same |
 | A correction with a new source refunds the earlier one, and its record says so | A worker who had funded a payout by mistake lost that money to the office |
-| A base that binds the source; the source of paid rows; a sample of deleted rows | [Corrections](bug-office-corrections.md), [shared rows](bug-shared-rows.md) |
+| A base that binds the source, which a new source needs; the source of paid rows; no refund to a revoked payer (outcome 31) | [Corrections](bug-office-corrections.md) |
+| One equal row repeats a payout. First byte 59 names several; a payout stores its names, the heights of corrected rows, and its paid rows once its pages are deleted | [Shared rows](bug-shared-rows.md) |
+| The salt of a payout's latest approval, which an offline correction signs in first byte 59; the heights of restored roles (outcome 32) | [Delayed instructions](bug-delayed-instructions.md) |
 | Outcome 28 | [Already paid](bug-already-paid-amount.md) |
 | Durations of at most two years | [Parameters](bug-parameter-limits.md) |
 | A received entry has the tag of a one-row part | Nothing else ties a direct payment to its sale. It costs 3 B of tag and up to 3 B of sender in a page, and nothing in a block |
@@ -48,7 +50,7 @@ A block that was built before the expiry can still be committed after it, if a h
 | A margin of a day | Another guess |
 | **Height 0, or `--known-block`** | Chosen. Any earlier equal issue rejects theirs, and the message names the flag |
 
-Height 0 would also reject every offline correction, and every offline weekly payout once an earlier week was corrected. So a correction then relies on its base alone, and `--repeats`
+Height 0 would also reject every offline correction, and every offline weekly payout once an earlier week was corrected. So a correction then signs the salt of the approval that it replaces, and `--repeats`
 counts as knowledge of the named payout's first approval. A redemption keeps its repeat slot for the six-day rule, where a wrong clock can only reject too much or skip that extra check.
 
 **A superseded freeze is signed again** by the waiting command. Otherwise a validator could prevent a freeze by showing a block from before the last unfreeze.
@@ -61,12 +63,11 @@ format 3's verdict on format 3's records, for which the state stores the slot of
 
 | change | design | closes |
 |---|---|---|
-| A unique base for offline corrections | Store `H(salt ‖ digest)`, the draft's ID, as the revision digest. `--replaces` signs that. Accept the digest of the present rows only with a known height, or before the payout's first revision in format 4. `reconcile` replays approvals, and must then skip the base | `TestKnownIssueOfflineCorrectionExecutesOnceItsRowsAreRestored` |
 | A record of the tag alone | A second record per part, `H(tag)` with a reserved low byte. A part whose tag has a record and whose fingerprint has none gets outcome 43, unless a flag says that the wallet has checked. With 3 B tags one new payment in 44,000 would be held, so it needs tags of 6 B, at 2.5% of capacity per byte. It doubles the order file and the snapshot | One key with edited rows, on two copies that run at once |
 | The known count in every part of a list | First byte 12: as 11, but it adds no list record. It must ignore the wallet's own later entries, so it compares list records only, and a released hold must add one | A copy's later parts after `resolve pay`. Wallets now void them by skipping sequence numbers |
 | The sent count at the last key replacement | One varint in the private half of the account, which must still fit its 80 B | A restored wallet guessing which entries carry its own tags |
 | A bit for outcome 28 in an order record | The record's byte is full. Groups of 3 rows would give two bits each | The repeat of such a row reads "rejected before", without the reason |
-| Retired keys of format 1 in the state | The restart block cannot derive them from its parent, so they would need a transaction | Enrolment needing old blocks |
+| Retired keys of format 1 in the state | The restart block cannot derive them from its parent, so they would need a transaction. Nothing could show that all were submitted: those records have no kind, and a lost block's contents are gone | Enrolment needing old blocks |
 
 No format can repair two gaps of the older ones, because the evidence was never certified. A proposer's false slot at the end of a report's period gives the same blocks as an honest
 chain that ran a slot late. The certificate of a format 1 transition is also one that a minority of the grown roster could give a later, unsaved block.

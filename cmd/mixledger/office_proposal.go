@@ -74,7 +74,7 @@ func (f *optionalAPIFlags) useLedger(ctx context.Context, needsValidator bool, o
 			fmt.Fprintf(os.Stderr, "Note: the latest block is of %s. This clock is wrong, or the chain has halted.\n",
 				f.now.Format(time.RFC3339))
 		}
-	case needsValidator || errors.Is(err, api.ErrNoRole) || errors.Is(err, api.ErrFork) || ctx.Err() != nil:
+	case needsValidator || errors.Is(err, api.ErrNoRole) || errors.Is(err, api.ErrFork) || errors.Is(err, api.ErrOldFormat) || ctx.Err() != nil:
 		return err
 	default:
 		fmt.Fprintln(os.Stderr, "Note: no validator answered, so this runs offline.")

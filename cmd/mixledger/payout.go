@@ -67,7 +67,7 @@ type payoutApproveCommand struct {
 	Payer    []accountArgument `required:"" placeholder:"ACCOUNT" help:"Account that may release the rows: the office's or a field worker's. Repeatable."`
 	From     *accountArgument  `placeholder:"ACCOUNT" help:"Account that funds the payout; default: the first --payer, or in a correction the same as before."`
 	Proposal string            `required:"" placeholder:"FILE" help:"Proposal file. The first approver creates it and the second completes it."`
-	Repeats  string            `placeholder:"NAME" help:"The latest payout with mostly the same rows, such as last week's. They are paid again."`
+	Repeats  []string          `sep:"none" placeholder:"NAME" help:"A payout whose rows are paid again, such as last week's; it covers those that it repeats. Repeatable."`
 	Correct  bool              `help:"Correct the payout of this name, although it has paid some of these rows. They are not paid again."`
 	Replaces string            `placeholder:"FILE" help:"For a correction without --api: the proposal of the payout's current approval."`
 	approvalFlags
@@ -106,7 +106,7 @@ func (c *payoutApproveCommand) Run(ctx context.Context) error {
 
 func (c *payoutApproveCommand) applyFlags(action office.Action) office.Action {
 	action.Account = *cmp.Or((*uint32)(c.From), &action.Account)
-	action.Repeats = c.Repeats
+	action.SetRepeats(c.Repeats)
 	return action
 }
 
@@ -149,7 +149,7 @@ func (c *payoutApproveCommand) readReplaced(action *office.Action) error {
 	if !earlier.IsPayoutApproval() || payout.DeriveID(earlier.PayoutName) != payout.DeriveID(c.Name) {
 		return fmt.Errorf("%s is not an approval of the payout %q", c.Replaces, c.Name)
 	}
-	action.Replaces = &office.ReplacedApproval{Payers: earlier.Payers, Outputs: earlier.Outputs}
+	action.Replaces = &office.ReplacedApproval{Payers: earlier.Payers, Outputs: earlier.Outputs, Salt: earlier.Salt}
 	if earlier.Kind == ledger.KindFundPayout {
 		action.Account, action.Replaces.Source = earlier.Account, &earlier.Account
 	}

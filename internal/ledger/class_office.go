@@ -14,6 +14,8 @@ import (
 const (
 	// MaxPayers bounds the accounts that may pay one payout.
 	MaxPayers = 4096
+	// MaxRepeats bounds Revision.Repeats.
+	MaxRepeats = 4096
 	// MaxPayoutNameSize bounds Revision.Name, in bytes.
 	MaxPayoutNameSize = 256
 	// ApprovalSize is the size of a role key and its signature.
@@ -63,6 +65,8 @@ const (
 	expiringKindOffset = 16
 	// format3KindOffset marks an ExpirySlot and a RepeatSlot, or BindsSigner.
 	format3KindOffset = 32
+	// extendedRevisionOffset marks a Revision with a BaseSalt or several Repeats.
+	extendedRevisionOffset = 32
 	// knownHeightOffset marks a KnownHeight, and is added to any of the above.
 	knownHeightOffset = 64
 )
@@ -76,10 +80,51 @@ type Revision struct {
 	// approvers saw it replace, or zero. The ledger rejects it if they are not the current ones.
 	Base, Digest                       chain.Hash
 	TransactionIndex, TransactionCount uint16
-	// Repeats is the latest payout that the approvers know this one to repeat, or zero.
-	Repeats PayoutID
+	// BaseSalt is the Salt of the approval that approvers without a KnownHeight saw it replace, or zero.
+	BaseSalt [8]byte
+	// Repeats holds the payouts whose rows the approvers agree to pay again. None is zero.
+	Repeats []PayoutID
 	// NotesDigest identifies the remarks that the approvers read.
 	NotesDigest chain.Hash
+}
+
+// isExtended reports whether the encoding of format 3 cannot hold r, which may be nil.
+func (r *Revision) isExtended() bool {
+	return r != nil && (len(r.Repeats) > 1 || r.BaseSalt != [8]byte{})
+}
+
+// appendFundingFields appends the fields that KindRevisePayout lacks.
+func (r *Revision) appendFundingFields(buffer []byte) []byte {
+	switch {
+	case r.isExtended():
+		buffer = wire.AppendList(append(buffer, r.BaseSalt[:]...), r.Repeats)
+	case len(r.Repeats) == 1:
+		buffer = r.Repeats[0].Append(buffer)
+	default:
+		buffer = PayoutID{}.Append(buffer)
+	}
+	return append(buffer, r.NotesDigest[:]...)
+}
+
+func (r *Revision) readFundingFields(reader *wire.Reader, isExtended bool) {
+	if isExtended {
+		reader.Fill(r.BaseSalt[:])
+		if r.Repeats = wire.ReadList(reader, MaxRepeats, ReadPayoutID); !r.isExtended() {
+			reader.Fail("extended revision has no base salt and %d repeated payouts, expected at least 2", len(r.Repeats))
+		}
+	} else if id := ReadPayoutID(reader); id != (PayoutID{}) {
+		r.Repeats = []PayoutID{id}
+	}
+	r.NotesDigest = chain.ReadHash(reader)
+}
+
+// Append appends id to buffer.
+func (id PayoutID) Append(buffer []byte) []byte { return append(buffer, id[:]...) }
+
+// ReadPayoutID inverts PayoutID.Append.
+func ReadPayoutID(reader *wire.Reader) (id PayoutID) {
+	reader.Fill(id[:])
+	return id
 }
 
 type fieldSet uint16
@@ -122,6 +167,7 @@ func buildOfficeRules() [256]officeRule {
 	}
 	rules[KindFundPayout] = rules[KindRevisePayout]
 	rules[KindFundPayout].fields |= fieldAccount
+	rules[KindFundPayout+extendedRevisionOffset] = rules[KindFundPayout]
 	for _, kind := range []Kind{KindIssue, KindRedeem, KindReplaceKey, KindClosePayout} {
 		rules[kind+expiringKindOffset] = rules[kind]
 		rules[kind+expiringKindOffset].fields |= fieldExpiry
@@ -181,6 +227,8 @@ func (c *UnsignedTransaction) getEncodedKind() Kind {
 	switch {
 	case c.RepeatSlot != 0 || c.BindsSigner:
 		kind += format3KindOffset
+	case kind == KindFundPayout && c.Revision.isExtended():
+		kind += extendedRevisionOffset
 	case c.ExpirySlot != 0 && !c.Kind.hasField(fieldExpiry):
 		kind += expiringKindOffset
 	}
@@ -220,6 +268,8 @@ func (c *UnsignedTransaction) validateOffice() error {
 		return fmt.Errorf("%v has no revision, or its transaction index is not below the count", c.Kind)
 	case c.Kind.hasField(fieldRevision) && len(c.Revision.Name) > MaxPayoutNameSize:
 		return fmt.Errorf("payout name has %d bytes, expected at most %d", len(c.Revision.Name), MaxPayoutNameSize)
+	case c.Kind == KindFundPayout && (len(c.Revision.Repeats) > MaxRepeats || slices.Contains(c.Revision.Repeats, PayoutID{})):
+		return fmt.Errorf("%v repeats %d payouts, expected at most %d and no zero ID", c.Kind, len(c.Revision.Repeats), MaxRepeats)
 	case c.Kind == KindChangeRoles && (len(c.RoleChanges) < 1 || len(c.RoleChanges) > MaxRoleKeys):
 		return fmt.Errorf("%v has %d changes, expected 1 to %d", c.Kind, len(c.RoleChanges), MaxRoleKeys)
 	case slices.ContainsFunc(c.RoleChanges, func(change RoleChange) bool { return !change.isWellFormed() }):
@@ -264,7 +314,7 @@ func (c *UnsignedTransaction) appendOfficeFields(buffer []byte) []byte {
 		buffer = append(append(wire.AppendSized(buffer, []byte(revision.Name)), revision.Base[:]...), revision.Digest[:]...)
 		buffer = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(buffer, revision.TransactionIndex), revision.TransactionCount)
 		if c.Kind == KindFundPayout {
-			buffer = append(append(buffer, revision.Repeats[:]...), revision.NotesDigest[:]...)
+			buffer = revision.appendFundingFields(buffer)
 		}
 	}
 	if c.Kind.hasField(fieldRoleChanges) {
@@ -292,7 +342,10 @@ func (c *UnsignedTransaction) readOfficeFields(reader *wire.Reader) {
 	if c.KnownHeight != 0 {
 		c.Kind &^= knownHeightOffset
 	}
+	isExtended := c.Kind == KindFundPayout+extendedRevisionOffset
 	switch {
+	case isExtended:
+		c.Kind = KindFundPayout
 	case c.RepeatSlot != 0 || c.BindsSigner:
 		c.Kind -= format3KindOffset
 	case c.ExpirySlot != 0 && c.Kind > KindFundPayout && !c.Kind.hasField(fieldRepeatSlot):
@@ -322,8 +375,7 @@ func (c *UnsignedTransaction) readOfficeFields(reader *wire.Reader) {
 			TransactionIndex: reader.Uint16(), TransactionCount: reader.Uint16(),
 		}
 		if c.Kind == KindFundPayout {
-			reader.Fill(c.Revision.Repeats[:])
-			c.Revision.NotesDigest = chain.ReadHash(reader)
+			c.Revision.readFundingFields(reader, isExtended)
 		}
 	}
 	if c.Kind.hasField(fieldRoleChanges) {

@@ -15,6 +15,8 @@ func FuzzOfficeEncodingIsCanonical(f *testing.F) {
 		{Kind: KindRedeem, Outputs: outputs, ExpirySlot: 9, RepeatSlot: 3}, {Kind: KindFreeze, BindsSigner: true},
 		{Kind: KindUnfreeze, BindsSigner: true, KnownHeight: 300},
 		{Kind: KindFundPayout, Account: 4, Payers: []uint32{1}, Outputs: outputs, ExpirySlot: 1, Revision: &Revision{TransactionCount: 1}},
+		{Kind: KindFundPayout, Payers: []uint32{1}, Outputs: outputs, ExpirySlot: 1, Revision: &Revision{TransactionCount: 1, BaseSalt: [8]byte{1}}},
+		{Kind: KindFundPayout, Payers: []uint32{1}, Outputs: outputs, ExpirySlot: 1, KnownHeight: 2, Revision: &Revision{TransactionCount: 1, Repeats: []PayoutID{{1}, {2}}}},
 	} {
 		encoded, err := contents.Encode()
 		if decoded, _ := DecodeUnsigned(encoded); err != nil || decoded.Kind != contents.Kind || decoded.ExpirySlot != contents.ExpirySlot {

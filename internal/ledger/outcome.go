@@ -47,6 +47,8 @@ const (
 	OutcomePaidOtherAmount
 	OutcomeSuperseded
 	OutcomeUnknownBlock
+	OutcomeRevokedPayer
+	OutcomeRolesChanged
 )
 
 // Outcomes of a Part. No row with one of them moves money.
@@ -96,6 +98,8 @@ var outcomeReasons = [...]string{
 	OutcomePaidOtherAmount:   "the payout has already paid this account another amount",
 	OutcomeSuperseded:        "a conflicting instruction executed after the last block that its signers saw",
 	OutcomeUnknownBlock:      "it names a block that did not exist yet",
+	OutcomeRevokedPayer:      "it would return money to an account that a revoked payer can spend from",
+	OutcomeRolesChanged:      "a key has lost a role, possibly after this was signed; sign it again, with --api or --known-block",
 }
 
 // IsFirstExecution reports whether the row's own transaction paid or rejected it.

@@ -24,6 +24,8 @@ type ReplacedApproval struct {
 	Outputs []ledger.Output `json:"outputs"`
 	// Source is the account that has funded the payout, if any.
 	Source *uint32 `json:"source,omitempty"`
+	// Salt is that of the replaced proposal, if the approvers have it. It takes the place of a known height.
+	Salt [8]byte `json:"salt,omitzero"`
 }
 
 func (r *ReplacedApproval) computeDigest() chain.Hash {
@@ -195,8 +197,8 @@ func (o *Office) PrepareReversal(ctx context.Context, name string, recipient uin
 		switch info, err := o.Client.GetAccount(ctx, account); {
 		case err != nil:
 			return err
-		case info.IsRevokedPayer && refundAccount == nil:
-			return fmt.Errorf("a revoked payer holds account %s, which funded the row; name the account that gets the money with --to", ledger.FormatAccount(account))
+		case info.IsRevokedPayer:
+			return fmt.Errorf("a revoked payer holds account %s; name another account that gets the money with --to", ledger.FormatAccount(account))
 		case info.FrozenBy != 0:
 			return fmt.Errorf("account %s is frozen, and cannot get the money; name another with --to", ledger.FormatAccount(account))
 		}

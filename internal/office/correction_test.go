@@ -80,11 +80,13 @@ func TestProposalOfSeveralTransactionsCannotBeCutOrRebased(t *testing.T) {
 		"cut": func(p *Proposal) {
 			p.Outputs, p.Approvals[0].Signatures, p.Approvals[1].Signatures = p.Outputs[:ledger.MaxRows], p.Approvals[0].Signatures[:1], p.Approvals[1].Signatures[:1]
 		},
-		"base":    func(p *Proposal) { p.Replaces = &ReplacedApproval{Outputs: p.Outputs} },
-		"notes":   func(p *Proposal) { p.Notes = nil },
-		"repeats": func(p *Proposal) { p.Repeats = "other" },
-		"source":  func(p *Proposal) { p.Account++ },
-		"expiry":  func(p *Proposal) { p.ExpirySlot++ },
+		"base":          func(p *Proposal) { p.Replaces = &ReplacedApproval{Outputs: p.Outputs} },
+		"notes":         func(p *Proposal) { p.Notes = nil },
+		"repeats":       func(p *Proposal) { p.Repeats = "other" },
+		"other repeats": func(p *Proposal) { p.OtherRepeats = []string{"other"} },
+		"base salt":     func(p *Proposal) { p.Replaces = &ReplacedApproval{Outputs: p.Replaces.Outputs, Salt: [8]byte{1}} },
+		"source":        func(p *Proposal) { p.Account++ },
+		"expiry":        func(p *Proposal) { p.ExpirySlot++ },
 	} {
 		proposal, path := approveAction(t, genesis, action), filepath.Join(t.TempDir(), "proposal")
 		modify(proposal)
@@ -197,10 +199,6 @@ func TestApproverIsToldOfACorrectionWithThePaidFileOfAnotherPayout(t *testing.T)
 		requireError(t, submitAction(t, office, action), paid)
 
 		action.Repeats = run.Name
-		_, err = office.ReviewAction(t.Context(), action)
-		requireError(t, err, "under a new name")
-		requireError(t, submitAction(t, office, action), "under a new name")
-
 		action.Outputs = append(action.Outputs[:1:1], action.Replaces.Outputs...)
 		notes, err := office.ReviewAction(t.Context(), action)
 		if err != nil || len(notes) != 2 || !strings.Contains(notes[1], "has paid 1 of these 1 rows") {
@@ -270,24 +268,6 @@ func TestApproverIsToldOfAPaidFileUnderTheNameOfItsSmallRepetition(t *testing.T)
 		_, err = office.ReviewAction(t.Context(), action)
 		requireError(t, err, paid)
 		requireError(t, submitAction(t, office, action), paid)
-	})
-}
-
-func TestReviewRefusesACorrectionThatBecomesARepetition(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		network, _ := startPayout(t, buildList(2, 4))
-		office := connectOffice(network, "approver-2")
-		requireNoError(t, submitAction(t, office, NewPayoutAction("south", []uint32{0}, buildList(4, 4))))
-		action := NewPayoutAction("south", []uint32{0}, buildList(4, 5))
-		requireNoError(t, office.PrepareCorrection(t.Context(), &action, false))
-		_, err := office.ReviewAction(t.Context(), action)
-		requireNoError(t, err)
-		for _, list := range []*payout.List{buildList(3, 6), buildList(4, 2)} {
-			action.Outputs = list.ListOutputs()
-			_, err = office.ReviewAction(t.Context(), action)
-			requireError(t, err, "a correction cannot make")
-			requireError(t, submitAction(t, office, action), "a correction cannot make")
-		}
 	})
 }
 

@@ -106,8 +106,8 @@ func (d *description) addPayout(action Action) {
 	d.addLine("Rows", "%d", len(action.Outputs))
 	d.addLine("Total", "%s", d.formatTotal(action.Outputs))
 	d.addLine("Digest", "%s", payout.ComputeDigest(action.Outputs))
-	if action.Repeats != "" {
-		d.addLine("Repeats", "%q: rows that it has paid are paid again", action.Repeats)
+	for _, name := range action.listRepeats() {
+		d.addLine("Repeats", "%q: rows that it, or a payout that it repeats, has paid are paid again", name)
 	}
 	replaced := action.Replaces
 	if replaced == nil {

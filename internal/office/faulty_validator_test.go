@@ -12,6 +12,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/system"
 	"github.com/bilvana/mixledger/internal/office/api/apitest"
 	"github.com/bilvana/mixledger/internal/office/payout"
 )
@@ -99,13 +100,13 @@ func TestOneValidatorNeitherInventsNorHidesARepeatedPayout(t *testing.T) {
 		action := run.Proposal.Action
 		action.PayoutName = "another name"
 
-		network.ServeFaulty(replaceResult("/v3/repeated-payouts", nil))
+		network.ServeFaulty(replaceResult("/v4/repeats", nil))
 		notes, err := connectOffice(network, "approver-1", addresses...).ReviewAction(t.Context(), action)
 		if text := fmt.Sprint(notes, err); !strings.Contains(text, "has paid 3 of these 3 rows") {
 			t.Errorf("the review of a repeat is %s, expected the paid rows", text)
 		}
 
-		network.ServeFaulty(replaceResult("/v3/repeated-payouts", []ledger.PayoutID{payout.DeriveID(run.Name)}))
+		network.ServeFaulty(replaceResult("/v4/repeats", []system.Repeat{{ID: payout.DeriveID(run.Name), NeedsName: true}}))
 		action.Outputs = []ledger.Output{{Recipient: 5, Amount: 7}}
 		_, err = connectOffice(network, "approver-1", addresses...).ReviewAction(t.Context(), action)
 		requireNoError(t, err)

@@ -26,7 +26,7 @@ func (o *Office) findBalance(ctx context.Context, account uint32, accountKey ed2
 
 // isRefunded reports whether action is known to return the balance of record to its source.
 func (o *Office) isRefunded(ctx context.Context, action Action, record api.Payout) bool {
-	if record.Source == action.Account || action.Replaces == nil || action.Replaces.Source == nil {
+	if record.Source == action.Account {
 		return false
 	}
 	source, err := o.Client.GetAccount(ctx, record.Source)

@@ -280,14 +280,21 @@ func (o *Office) submitProposal(
 func (o *Office) findWholeRejection(ctx context.Context, action Action, outcomes []ledger.Outcome) error {
 	for _, outcome := range outcomes {
 		switch {
-		case outcome == ledger.OutcomeExpired || outcome == ledger.OutcomePayoutClosed || outcome == ledger.OutcomeUnknownBlock:
+		case outcome == ledger.OutcomeExpired || outcome == ledger.OutcomePayoutClosed || outcome == ledger.OutcomeUnknownBlock || outcome == ledger.OutcomeRolesChanged:
 			return errors.New(outcome.String())
+		case outcome == ledger.OutcomeRevokedPayer && action.Kind == ledger.KindReversePayout:
+			return fmt.Errorf("%v; make a new proposal that names another account with --to", outcome)
+		case outcome == ledger.OutcomeRevokedPayer:
+			return fmt.Errorf("%v; freeze that account and make a new proposal, or correct the payout with --from", outcome)
 		case outcome == ledger.OutcomeApprovalChanged:
 			return fmt.Errorf("%v; for a new payout choose a new name, and for a correction make a new proposal "+
-				"with --api, or with --replaces if every row of the latest approval took effect, so that the approvers see the difference", outcome)
+				"with --api, or with --replaces and the latest approval, if every row of that took effect, so that the approvers see the difference", outcome)
 		case outcome == ledger.OutcomeRepeatsEarlier && action.Kind == ledger.KindFundPayout:
 			_, objections, _, _ := o.collectRepeatReviews(ctx, action)
-			return errors.Join(fmt.Errorf("%v; %s", outcome, getRepeatRemedy(action.Kind)), errors.Join(objections...))
+			if len(objections) > 0 {
+				return errors.Join(errors.New(outcome.String()), errors.Join(objections...))
+			}
+			return fmt.Errorf("%v; %s", outcome, getRepeatRemedy(action.Kind))
 		case outcome == ledger.OutcomeRepeatsEarlier:
 			return fmt.Errorf("%v; %s", outcome, getRepeatRemedy(action.Kind))
 		case outcome == ledger.OutcomeInsufficientFunds && action.Kind == ledger.KindFundPayout:

@@ -220,15 +220,18 @@ func TestPaidRowKeepsItsSourceAndACorrectionMustKnowThePresentOne(t *testing.T) 
 	})
 }
 
-// Release 0.3.0 signs no earlier source, and tells its approvers that only the difference moves.
-func TestCorrectionThatSignsNoEarlierSourceMovesOnlyTheDifference(t *testing.T) {
+// Release 0.3.0 signs no earlier source.
+func TestCorrectionThatSignsNoEarlierSourceCannotChangeIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, run := startPayout(t, buildList(2, 3))
 		action := NewPayoutAction(run.Name, []uint32{1}, buildList(2, 4))
-		action.Replaces = &ReplacedApproval{Payers: run.Proposal.Payers, Outputs: run.Proposal.Outputs}
-		requireNoError(t, submitAction(t, connectOffice(network, "auditor"), action))
+		action.Replaces = &ReplacedApproval{Payers: run.Proposal.Payers, Outputs: run.Proposal.Outputs, Salt: run.Proposal.Salt}
+		office := connectOffice(network, "approver-2")
+		_, err := office.ReviewAction(t.Context(), action)
+		requireError(t, err, "new proposal")
+		requireError(t, submitAction(t, office, action), "new proposal")
 		requireBalance(t, network, 0, -3*rowAmount)
-		requireBalance(t, network, 1, -rowAmount)
+		requireBalance(t, network, 1, 0)
 	})
 }
 
@@ -243,6 +246,44 @@ func TestCorrectionThatAddsAReversedRowAgainReportsIt(t *testing.T) {
 		requireNoError(t, office.PrepareCorrection(t.Context(), &removal, true))
 		requireNoError(t, submitAction(t, office, removal))
 		addition.Replaces = &ReplacedApproval{Payers: removal.Payers, Outputs: removal.Outputs}
+		addition.KnownHeight = office.Client.GetVerifiedHeight()
 		requireError(t, submitAction(t, office, addition), ledger.FormatAccount(2)+": "+reversedRowReason)
+	})
+}
+
+func TestSecondApproverRefusesAFutureKnownBlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := apitest.Start(t, 2)
+		office := connectOffice(network, "approver-2")
+		for _, action := range []Action{issueAction, {Kind: ledger.KindReplaceKey}} {
+			action.KnownHeight = network.State.GetSummary().Height + 20
+			_, err := office.ReviewAction(t.Context(), action)
+			requireError(t, err, "but the latest block is")
+			action.KnownHeight = office.Client.GetVerifiedHeight()
+			_, err = office.ReviewAction(t.Context(), action)
+			requireNoError(t, err)
+		}
+	})
+}
+
+func TestOfflineCorrectionMustReplaceTheLatestProposal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, run := startPayout(t, buildList(2, 3))
+		office := connectOffice(network, "approver-2")
+		buildCorrection := func(earlier *Proposal, list *payout.List) Action {
+			action := NewPayoutAction(run.Name, earlier.Payers, list)
+			action.Replaces = &ReplacedApproval{Payers: earlier.Payers, Outputs: earlier.Outputs, Source: &earlier.Account, Salt: earlier.Salt}
+			return action
+		}
+		latest := run.Proposal
+		for _, list := range []*payout.List{buildList(2, 4), run.List} {
+			latest = approveAction(t, network.Genesis, buildCorrection(latest, list))
+			result, err := office.SubmitProposal(t.Context(), latest)
+			requireNoError(t, errors.Join(err, errors.Join(result.Rejections...)))
+		}
+		withheld := buildCorrection(run.Proposal, buildList(2, 4))
+		_, err := office.ReviewAction(t.Context(), withheld)
+		requireError(t, err, "has another approval")
+		requireError(t, submitAction(t, office, withheld), ledger.OutcomeApprovalChanged.String())
 	})
 }

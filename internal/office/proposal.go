@@ -38,8 +38,9 @@ type Action struct {
 
 	Replaces    *ReplacedApproval   `json:"replaces,omitempty"`
 	RoleChanges []ledger.RoleChange `json:"role_changes,omitempty"`
-	// Repeats names the latest payout that the approvers know this one to repeat.
-	Repeats string `json:"repeats,omitempty"`
+	// Repeats and OtherRepeats name the payouts whose rows the approvers agree to pay again.
+	Repeats      string   `json:"repeats,omitempty"`
+	OtherRepeats []string `json:"other_repeats,omitempty"`
 	// Notes holds what the file's reader and the ledger told the first approver of a payout.
 	Notes []string `json:"notes,omitempty"`
 	// RepeatSlot is ledger.UnsignedTransaction.RepeatSlot.
@@ -63,7 +64,7 @@ func (a Action) IsPayoutApproval() bool { return a.Kind.IsPayoutApproval() }
 // Equal reports whether a and other ask for the same, whatever approval they replace.
 func (a Action) Equal(other Action) bool {
 	return (a.Kind == other.Kind || a.IsPayoutApproval() && other.IsPayoutApproval()) && a.Account == other.Account &&
-		payout.DeriveID(a.Repeats) == payout.DeriveID(other.Repeats) &&
+		slices.Equal(a.listRepeatedIDs(), other.listRepeatedIDs()) &&
 		payout.DeriveID(a.PayoutName) == payout.DeriveID(other.PayoutName) && slices.Equal(a.Payers, other.Payers) &&
 		slices.Equal(a.Keys, other.Keys) && slices.Equal(a.Outputs, other.Outputs) && slices.Equal(a.RoleChanges, other.RoleChanges)
 }
@@ -90,6 +91,9 @@ type Approval struct {
 
 // NewProposal returns an unsigned proposal of action, which the ledger rejects from expiry on.
 func NewProposal(genesis *chain.Genesis, action Action, expiry time.Time) *Proposal {
+	if action.Kind == ledger.KindChangeRoles { // Height 0 marks one of an earlier format, which the ledger may reject.
+		action.KnownHeight = max(action.KnownHeight, 1)
+	}
 	return &Proposal{Format: proposalFormat, ChainID: genesis.ID(), Salt: drawSalt(), ExpirySlot: genesis.GetSlot(expiry) + 1, Action: action}
 }
 
@@ -119,10 +123,10 @@ func (p *Proposal) listUnsigned() []ledger.UnsignedTransaction {
 	if p.Kind != ledger.KindApprovePayout {
 		revision := ledger.Revision{
 			Name: p.PayoutName, Base: p.Replaces.computeBase(), Digest: system.ComputeApprovalDigest(p.Payers, p.Outputs),
-			TransactionCount: uint16(len(contents)), NotesDigest: p.computeNotesDigest(),
+			TransactionCount: uint16(len(contents)), NotesDigest: p.computeNotesDigest(), Repeats: p.listRepeatedIDs(),
 		}
-		if p.Repeats != "" {
-			revision.Repeats = payout.DeriveID(p.Repeats)
+		if p.Replaces != nil {
+			revision.BaseSalt = p.Replaces.Salt
 		}
 		for index := range contents {
 			revision.TransactionIndex = uint16(index)
@@ -250,7 +254,7 @@ func DecodeProposal(genesis *chain.Genesis, data []byte) (*Proposal, error) {
 
 func (p *Proposal) checkPayoutRows() error {
 	switch {
-	case (p.Repeats != "" || len(p.Notes) > 0) && p.Kind != ledger.KindFundPayout:
+	case (len(p.listRepeats()) > 0 || len(p.Notes) > 0) && p.Kind != ledger.KindFundPayout:
 		return fmt.Errorf("the action %q has no notes and repeats no payout; the file was modified", p.Kind)
 	case p.Replaces != nil && p.Kind != ledger.KindFundPayout && p.Kind != ledger.KindRevisePayout:
 		return fmt.Errorf("the action %q replaces nothing; the file was modified", p.Kind)

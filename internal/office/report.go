@@ -67,13 +67,13 @@ func (o *Office) CheckComplete(ctx context.Context, name string) (string, error)
 	return o.DescribePayout(record), err
 }
 
-// listRowOutcomes returns the state of each row of list. An unpaid row has a Reason if it cannot be paid now.
+// listRowOutcomes returns the state of each row of list. A payable row has a Reason if it cannot be paid now.
 func listRowOutcomes(record api.Payout, list *payout.List, currency amount.Currency) []payout.Outcome {
 	outcomes := make([]payout.Outcome, len(list.Rows))
 	for index, row := range list.Rows {
-		outcome := payout.Outcome{Status: payout.StatusUnpaid}
+		outcome := payout.Outcome{Status: payout.StatusPayable}
 		switch state := record.GetRow(row.Recipient); {
-		case row.Recipient >= record.AccountCount:
+		case row.Recipient >= record.AccountCount && !record.Closed:
 			outcome.Reason = ledger.OutcomeUnknownAccount.String() + "; once it exists, a correction must add this row"
 		case state.Amount != row.Amount:
 			outcome = payout.Outcome{Status: payout.StatusMismatch, Reason: payout.DescribeMismatch(currency, state.Amount)}
@@ -86,6 +86,8 @@ func listRowOutcomes(record api.Payout, list *payout.List, currency amount.Curre
 			outcome = payout.Outcome{Status: payout.StatusReversed, Reason: payout.ReasonReversed}
 		case state.Paid:
 			outcome.Status = payout.StatusPaid
+		case record.Closed:
+			outcome = payout.Outcome{Status: payout.StatusUnpaid, Reason: ledger.OutcomePayoutClosed.String()}
 		case record.Frozen.FindRole(row.Recipient) != 0:
 			outcome.Reason = ledger.OutcomeRecipientFrozen.String()
 		}
@@ -114,7 +116,7 @@ func (o *Office) ReportPayout(ctx context.Context, name string, list *payout.Lis
 	if err != nil && !errors.Is(err, api.ErrNotCurrent) {
 		return nil, record, err
 	}
-	if refusal := checkOpen(record, name); refusal != nil {
+	if refusal := checkOpen(record, name); refusal != nil && (!record.IsApproved() || len(record.ListApproved()) == 0) {
 		return nil, record, errors.Join(err, refusal)
 	}
 	outcomes := listRowOutcomes(record, list, amount.GetCurrency(o.Client.Genesis))

@@ -1,7 +1,6 @@
 package office
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,10 +19,8 @@ import (
 const (
 	// MaxClockDifference is the largest difference from the certified time that does not count as a wrong clock.
 	MaxClockDifference = time.Hour
-	// repeatWindow is how long an equal redemption or row counts as a mistake. It is shorter than a weekly cycle.
+	// repeatWindow is how long an equal redemption counts as a mistake. It is shorter than a weekly cycle.
 	repeatWindow = 6 * 24 * time.Hour
-	// maxDescribedPayouts bounds the repeated payouts that a review downloads.
-	maxDescribedPayouts = 3
 )
 
 // NewSupplyAction returns an issue or a redemption, which is rejected if an equal one has executed above its
@@ -45,8 +42,8 @@ func (a Action) changesSupply() bool {
 // ReviewAction compares action with the ledger before an approver signs it. It returns what the approver should know,
 // and an error if the ledger would reject the action as a repetition.
 func (o *Office) ReviewAction(ctx context.Context, action Action) (notes []string, err error) {
-	if len(action.Outputs) == 0 && action.PayoutName == "" {
-		return nil, nil
+	if err := o.checkKnownHeight(ctx, action); err != nil || len(action.Outputs) == 0 && action.PayoutName == "" {
+		return nil, err
 	}
 	record, payoutError := o.reviewPayout(ctx, action.PayoutName)
 	if payoutError != nil && !errors.Is(payoutError, api.ErrNotCurrent) {
@@ -58,10 +55,7 @@ func (o *Office) ReviewAction(ctx context.Context, action Action) (notes []strin
 	case action.changesSupply():
 		notes, err = o.reviewSupplyChange(ctx, action)
 	case action.Kind == ledger.KindFundPayout:
-		if notes, err = o.reviewRepeats(ctx, action); api.IgnoreIncomplete(err) == nil {
-			overlapNotes, overlapError := o.reviewOverlap(ctx, action, record)
-			notes, err = append(notes, overlapNotes...), cmp.Or(overlapError, err)
-		}
+		notes, err = o.reviewRepeats(ctx, action)
 		notes = append(o.reviewCorrection(action, record), notes...)
 	case action.IsPayoutApproval():
 		notes = o.reviewCorrection(action, record)
@@ -79,6 +73,18 @@ func (o *Office) ReviewAction(ctx context.Context, action Action) (notes []strin
 	return append(notes, listUnknownAccounts(action, record)...), err
 }
 
+// checkKnownHeight refuses a KnownHeight that the chain has not reached. It would acknowledge instructions that nobody
+// has seen.
+func (o *Office) checkKnownHeight(ctx context.Context, action Action) error {
+	return o.confirmRefusal(ctx, func() error {
+		if height := o.Client.GetVerifiedHeight(); action.KnownHeight > height {
+			return fmt.Errorf("the proposal is based on block %d, but the latest block is %d; make a new proposal with --api, or with the right --known-block",
+				action.KnownHeight, height)
+		}
+		return nil
+	})
+}
+
 // reviewPayout is getCurrentPayout, but does not wait if the payout has no approval: should a later block hold one,
 // the ledger rejects an approval that was signed without it.
 func (o *Office) reviewPayout(ctx context.Context, name string) (api.Payout, error) {
@@ -94,8 +100,12 @@ func (o *Office) reviewPayout(ctx context.Context, name string) (api.Payout, err
 func (o *Office) checkPayoutAction(ctx context.Context, action Action, record api.Payout) error {
 	switch {
 	case !record.IsApproved() || record.Closed:
-	case action.Replaces != nil && !action.Replaces.matchesPayout(record):
+	case action.Replaces != nil && (!action.Replaces.matchesPayout(record) ||
+		action.Kind == ledger.KindFundPayout && record.HasUnknownRevision(action.KnownHeight, action.Replaces.Salt)):
 		return fmt.Errorf("the payout %q has another approval in %v than the one that this replaces; make a new proposal", action.PayoutName, record.Block)
+	case action.Replaces != nil && action.Replaces.Source == nil && record.IsFunded() && action.Account != record.Source:
+		return fmt.Errorf("the proposal does not show that account %s funds the payout %q in %v; make a new proposal",
+			ledger.FormatAccount(record.Source), action.PayoutName, record.Block)
 	case action.Replaces != nil:
 		err := o.checkPaidRows(action, record)
 		if _, required := sumPayableRows(record, action.Outputs); err == nil && required < record.Balance && action.Account == record.Source {
@@ -192,144 +202,6 @@ func (o *Office) reviewCorrection(action Action, record api.Payout) []string {
 		notes = append(notes, "the payout began before format 3: its payers pay from their own balances")
 	}
 	return notes
-}
-
-// findRepeatedPayouts returns the rows that action adds to the ledger, and the payouts that they repeat, latest first.
-// With becomesRepetition, ids holds the payouts that a correction would repeat as a whole, which the ledger rejects.
-// candidate then has all rows, unless the added ones alone repeat the latest.
-func (o *Office) findRepeatedPayouts(
-	ctx context.Context, action Action,
-) (candidate *system.Payout, ids []ledger.PayoutID, becomesRepetition bool, err error) {
-	ownID := payout.DeriveID(action.PayoutName)
-	record, err := o.Client.GetPayout(ctx, ownID)
-	if err != nil {
-		return nil, nil, false, err
-	}
-	if !record.IsApproved() {
-		candidate = system.NewCandidate(action.PayoutName, action.Outputs)
-		ids, err = o.Client.FindRepeatedPayouts(ctx, candidate)
-		return candidate, ids, false, err
-	}
-	added, current := record.SplitCorrection(action.Outputs)
-	ids, err = o.findNewRepeats(ctx, ownID, current, added, nil)
-	if err != nil {
-		return nil, nil, false, err
-	}
-	outputs := record.ListApproved()
-	isUnpaid := func(output ledger.Output) bool { return !record.GetRow(output.Recipient).Paid }
-	present := system.NewCandidate("", outputs)
-	corrected := system.NewCandidate("", slices.Concat(action.Outputs, slices.DeleteFunc(outputs, isUnpaid)))
-	wholeIDs, err := o.findNewRepeats(ctx, ownID, present, corrected, ids)
-	switch {
-	case len(wholeIDs) == 0:
-		return added, ids, false, err
-	case slices.Contains(ids, wholeIDs[0]):
-		return added, wholeIDs, true, err
-	}
-	return corrected, wholeIDs, true, err
-}
-
-// findNewRepeats returns the payouts other than ownID that after repeats, latest first. It omits those that before
-// repeats too, unless they are in keptIDs.
-func (o *Office) findNewRepeats(
-	ctx context.Context, ownID ledger.PayoutID, before, after *system.Payout, keptIDs []ledger.PayoutID,
-) ([]ledger.PayoutID, error) {
-	ids, err := o.Client.FindRepeatedPayouts(ctx, after)
-	ids = slices.DeleteFunc(ids, func(id ledger.PayoutID) bool { return id == ownID })
-	if err != nil || len(ids) == 0 {
-		return nil, err
-	}
-	knownIDs, err := o.Client.FindRepeatedPayouts(ctx, before)
-	isOmitted := func(id ledger.PayoutID) bool { return slices.Contains(knownIDs, id) && !slices.Contains(keptIDs, id) }
-	return slices.DeleteFunc(ids, isOmitted), err
-}
-
-// reviewRepeats describes the payouts that action repeats, and fails unless action.Repeats covers them. If the
-// validators disagree, their objections become notes, and the ledger decides.
-func (o *Office) reviewRepeats(ctx context.Context, action Action) ([]string, error) {
-	notes, objections, isAccepted, err := o.collectRepeatReviews(ctx, action)
-	if api.IgnoreIncomplete(err) != nil {
-		return nil, err
-	}
-	if !isAccepted {
-		if err != nil {
-			objections = append(objections, errors.New(err.Error())) // ErrIncomplete would make the refusal a note.
-		}
-		return nil, errors.Join(objections...)
-	}
-	for _, objection := range objections {
-		notes = append(notes, fmt.Sprintf("the validators disagree, and one of them reports: %v", objection))
-	}
-	return notes, err
-}
-
-// collectRepeatReviews returns the distinct results of all validators, and whether any has no objection.
-func (o *Office) collectRepeatReviews(
-	ctx context.Context, action Action,
-) (notes []string, objections []error, isAccepted bool, _ error) {
-	err := o.Client.AskEachValidator(func() (bool, error) {
-		found, err := o.queryRepeats(ctx, action)
-		if errors.Is(err, api.ErrUnavailable) {
-			return false, err
-		}
-		found = slices.DeleteFunc(found, func(note string) bool { return slices.Contains(notes, note) })
-		notes = append(notes, found...)
-		if err == nil {
-			isAccepted = true
-		} else if !slices.ContainsFunc(objections, func(other error) bool { return other.Error() == err.Error() }) {
-			objections = append(objections, err)
-		}
-		return false, nil
-	})
-	return notes, objections, isAccepted, err
-}
-
-// queryRepeats is reviewRepeats on one validator's word.
-func (o *Office) queryRepeats(ctx context.Context, action Action) (notes []string, err error) {
-	if action.Repeats != "" {
-		known, err := o.Client.GetPayout(ctx, payout.DeriveID(action.Repeats))
-		if err != nil || !known.IsApproved() {
-			return nil, errors.Join(fmt.Errorf("the payout %q of --repeats was not found", action.Repeats), err)
-		}
-	}
-	candidate, ids, becomesRepetition, err := o.findRepeatedPayouts(ctx, action)
-	if err != nil || len(ids) == 0 {
-		return nil, err
-	}
-	isCovered := action.Repeats != "" && slices.Contains(ids, payout.DeriveID(action.Repeats))
-	if isCovered {
-		isCovered, err = o.Client.IsPayoutCovered(ctx, ids[0], payout.DeriveID(action.Repeats))
-		if err != nil {
-			return nil, err
-		}
-	}
-	for _, id := range ids[:min(len(ids), maxDescribedPayouts)] {
-		record, err := o.Client.GetPayout(ctx, id)
-		if err != nil || !record.IsApproved() {
-			return nil, errors.Join(fmt.Errorf("the repeated payout with id %x was not found", id), err)
-		}
-		label := fmt.Sprintf("with id %x, approved before format 3", id)
-		if record.IsFunded() {
-			label = fmt.Sprintf("%q, approved on %s", record.Name, formatSlot(o.Client.Genesis, record.ApprovalSlot))
-		}
-		_, paidCount, payableCount := record.CountEqualRows(candidate)
-		note := fmt.Sprintf("the payout %s, has paid %d of these %d rows%s, and can pay %d more",
-			label, paidCount, candidate.ApprovedCount, o.formatLastPayment(record), payableCount)
-		if record.IsSampled() {
-			note = fmt.Sprintf("the payout %s, has paid %d rows%s, which only mixledger export payout still lists", label, record.PaidCount, o.formatLastPayment(record))
-		}
-		if notes = append(notes, note); becomesRepetition {
-			return nil, fmt.Errorf("a correction cannot make %q repeat another payout: %s\nTo pay the added rows "+
-				"again, approve them under a new name with --repeats; to withdraw rows, close the payout",
-				action.PayoutName, notes[0])
-		}
-	}
-	if !isCovered {
-		return nil, fmt.Errorf("%q repeats the rows or the name of an earlier payout: %s\n"+
-			"To correct that payout use its name, or if it is closed omit the rows that it has paid; %s",
-			action.PayoutName, notes[0], getRepeatRemedy(action.Kind))
-	}
-	return notes, nil
 }
 
 // listUnknownAccounts returns a note on the accounts that do not exist. The ledger decides when the action executes.

@@ -161,9 +161,9 @@ func (r *payoutRunner) planRun(ctx context.Context) (err error) {
 			mismatches.Problems = append(mismatches.Problems, payout.Problem{Row: row.Number, Message: outcome.Reason})
 		case outcome.Status == payout.StatusPaid:
 			outcome.Status = payout.StatusAlreadyPaid
-		case outcome.Status == payout.StatusUnpaid && outcome.Reason != "":
+		case outcome.Status == payout.StatusPayable && outcome.Reason != "":
 			outcome.Status = payout.StatusRejected
-		case outcome.Status == payout.StatusUnpaid:
+		case outcome.Status == payout.StatusPayable:
 			outcome.Status, remainder, r.queue = payout.StatusUnconfirmed, remainder+row.Amount, append(r.queue, index)
 		}
 	}

@@ -60,7 +60,7 @@ func TestFaultyValidatorDoesNotAnswerForALaggingOne(t *testing.T) {
 			requireNoError(t, err)
 			action := run.Proposal.Action
 			action.PayoutName = "another name"
-			network.ServeFaulty(replaceResult("/v3/repeated-payouts", nil))
+			network.ServeFaulty(replaceResult("/v4/repeats", nil))
 			serveLagging(t, network, delay)
 			notes, err := connectOffice(network, "approver-1", addresses...).ReviewAction(t.Context(), action)
 			if text := fmt.Sprint(notes, err); !strings.Contains(text, expected) {

@@ -11,7 +11,7 @@ import (
 )
 
 // Each week one household leaves and one joins. Three weeks in four have a correction, a reversal, or a closure after a
-// quarter of the rows. The remainder of that closure names the previous week, and the next week names the remainder.
+// quarter of the rows. The remainder of that closure names the closed payout, and the next week names the remainder.
 func TestWeeklyPayoutsNeedOnlyTheNameOfTheLatestPayout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const weekCount, householdCount, amount = 16, 20, 10
@@ -50,7 +50,7 @@ func TestWeeklyPayoutsNeedOnlyTheNameOfTheLatestPayout(t *testing.T) {
 				approveRows(name, latestName, rows)
 				payRows(name, rows[:householdCount/4])
 				executeAction(Action{Kind: ledger.KindClosePayout, PayoutName: name})
-				name, rows = name+" remainder", rows[householdCount/4:]
+				latestName, name, rows = name, name+" remainder", rows[householdCount/4:]
 				fallthrough
 			default:
 				approveRows(name, latestName, rows)

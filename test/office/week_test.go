@@ -68,7 +68,7 @@ func TestEndToEndWeek(t *testing.T) {
 	m.runCommand("office submit late.proposal --key @payer")
 	m.executeProposal("close-payout week-2")
 	requireText(t, m.runRefusedCommand("wallet pay-list late.csv --payout week-2 --wallet north"), ledger.OutcomePayoutClosed.String())
-	requireText(t, m.runRefusedCommand("payout report all.csv --name week-2 --key @payer"), "is closed")
+	requireText(t, m.runCommand("payout report corrected.csv --name week-2 --key @payer"), amal+",100.00,,paid,", south+",1.00,,unpaid,payout is closed")
 
 	t.Log("spending, and refusals with their reasons")
 	for range 2 {

@@ -60,3 +60,16 @@ func TestEndToEndOfficeContinuesAfterTheUpgradeAndTheLossOfItsApprovers(t *testi
 	s.requireText(s.runCommand("export payouts --chain chain.export"), ",1,10.00,0,0.00,1,10.00,"+ada)
 	s.requireText(s.runCommand("export balances --chain chain.export"), ada+",990.00", lost+",1010.00")
 }
+
+func TestEndToEndNewOfficeSaysThatTheNetworkAwaitsItsUpgrade(t *testing.T) {
+	t.Parallel()
+	last := releases[len(releases)-1]
+	s := newSite(t, last.getExecutable)
+	s.startNetwork(last.parameters)
+	ada := s.enrolWallets("ada")["ada"]
+	s.installRelease(getCurrentExecutable)
+	s.writeFile("week.csv", fmt.Sprintf("account,amount\n%s,10\n", ada))
+	const cause = "the network awaits its upgrade"
+	s.requireRefusal(cause, "payout approve week.csv --name week --payer %s --proposal week.proposal --key first.key --yes", ada)
+	s.requireRefusal(cause, "office freeze %s --key registrar.key", ada)
+}

@@ -94,17 +94,11 @@ func submitUndoneCorrection(t *testing.T, isOffline bool) ledger.Outcome {
 }
 
 func TestDelayedCorrectionIsRejectedAfterAnyLaterOne(t *testing.T) {
-	if outcome := submitUndoneCorrection(t, false); outcome != ledger.OutcomeApprovalChanged {
-		t.Errorf("outcome is %q, expected %q", outcome, ledger.OutcomeApprovalChanged)
+	for _, isOffline := range []bool{false, true} {
+		if outcome := submitUndoneCorrection(t, isOffline); outcome != ledger.OutcomeApprovalChanged {
+			t.Errorf("with isOffline %t the outcome is %q, expected %q", isOffline, outcome, ledger.OutcomeApprovalChanged)
+		}
 	}
-}
-
-func TestKnownIssueOfflineCorrectionExecutesOnceItsRowsAreRestored(t *testing.T) {
-	var violation error
-	if outcome := submitUndoneCorrection(t, true); outcome != ledger.OutcomeApprovalChanged {
-		violation = fmt.Errorf("outcome is %q, expected %q", outcome, ledger.OutcomeApprovalChanged)
-	}
-	knownissue.ExpectFailure(t, violation)
 }
 
 // TestDelayedRoleChangesAndFreezesReplayAcrossUpgrades compares a validator that never restarts with one that loads a
@@ -175,6 +169,74 @@ func TestOperatorsRestoreARoleThatTheApproversCannot(t *testing.T) {
 	f.setParent(2, chain.Protocol{Roles: &f.genesis.Roles, RolesEpoch: 2})
 	f.commitBlock()
 	f.requireOutcomes(f.signFreeze(ledger.KindFreeze, 0, registrarKey), ledger.OutcomeConfirmed)
+}
+
+func TestRoleThatTheOperatorsRestoreRevivesNoSignature(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.commitBlock()
+	freeze, issue := f.signFreeze(ledger.KindFreeze, 0, registrarKey), f.signOnline(buildIssue(5, distantSlot))
+	for index, roles := range []*chain.Roles{{Approvers: f.genesis.Roles.Approvers}, &f.genesis.Roles} {
+		f.setParent(uint64(index+1), chain.Protocol{Roles: roles, RolesEpoch: uint32(index + 1)})
+		f.commitBlock()
+	}
+	f.reloadSnapshot()
+	f.requireOutcomes(freeze, ledger.OutcomeRolesChanged)
+	f.requireOutcomes(issue, ledger.OutcomeConfirmed)
+	f.requireOutcomes(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindEnrol, Keys: [][32]byte{derivePublicKey(9)}}), ledger.OutcomeConfirmed)
+}
+
+func TestDelayedProposalRestoresNoRoleLostInFormat2(t *testing.T) {
+	for revoker, expected := range map[string]ledger.Outcome{
+		"nobody": ledger.OutcomeConfirmed, "approvers": ledger.OutcomeRolesChanged, "stake": ledger.OutcomeRolesChanged,
+	} {
+		f := newFormatFixture(t, chain.Format2, 1, 0)
+		grant := ledger.RoleChange{Role: ledger.RoleRegistrar, Key: ledger.GetPublicKey(registrarKey)}
+		switch revoker {
+		case "approvers":
+			f.requireOutcomes(f.signRoleChanges(ledger.RoleChange{Role: grant.Role, Key: grant.Key, Revoke: true}), ledger.OutcomeConfirmed)
+		case "stake":
+			f.setParent(1, chain.Protocol{Format: chain.Format2, Roles: &chain.Roles{Approvers: f.genesis.Roles.Approvers}, RolesEpoch: 1})
+			f.commitBlock()
+		default:
+			grant.Role = ledger.RoleAuditor
+		}
+		delayed := f.signRoleChanges(grant)
+		f.setParent(1000, chain.Protocol{})
+		f.requireOutcomes(delayed, expected)
+		f.requireOutcomes(f.signRoleChanges(ledger.RoleChange{Role: grant.Role, Key: derivePublicKey(-9)}), ledger.OutcomeConfirmed)
+	}
+}
+
+// Release 0.3.0 signs no earlier source.
+func TestCorrectionFromBeforeTheUpgradeCannotChangeTheSource(t *testing.T) {
+	f, week := newFormatFixture(t, chain.Format3, 3, 100), approval{name: "week", payers: []uint32{0}, rows: buildRows(2, 5)}
+	f.requireApproval(week, ledger.OutcomeConfirmed)
+	week.rows = buildRows(2, 7)
+	sameSource := f.signApproval(week)
+	week.source = 1
+	otherSource := f.signApproval(week)
+	f.setParent(1000, chain.Protocol{})
+	f.requireOutcomes(otherSource[0], ledger.OutcomeApprovalChanged)
+	f.requireOutcomes(sameSource[0], ledger.OutcomeConfirmed)
+	f.requireBalances(93, 100)
+}
+
+func TestRevokedPayerGetsNoRefundUntilItsAccountIsFrozen(t *testing.T) {
+	f, payer := newFixture(t, 5, 100), ledger.RoleChange{Role: ledger.RolePayer, Key: derivePublicKey(0)}
+	week := approval{name: "week", payers: []uint32{1}, rows: buildRows(2, 5, 3, 5, 4, 5), isOffline: true}
+	f.requireOutcomes(f.signRoleChanges(payer), ledger.OutcomeConfirmed)
+	f.requireApproval(week, ledger.OutcomeConfirmed)
+	f.requireOutcomes(f.signRelease("week", 1, 2, 5), ledger.OutcomeConfirmed)
+	payer.Revoke, week.rows = true, week.rows[1:2]
+	f.requireOutcomes(f.signRoleChanges(payer), ledger.OutcomeConfirmed)
+	f.requireApproval(week, ledger.OutcomeRevokedPayer)
+	f.requireOutcomes(f.signClosure("week"), ledger.OutcomeRevokedPayer)
+	f.requireOutcomes(f.signReversal("week", 2, 0, 5), ledger.OutcomeRevokedPayer)
+	f.requireBalances(85, 100, 105)
+	f.requireOutcomes(f.signFreeze(ledger.KindFreeze, 0, registrarKey), ledger.OutcomeConfirmed)
+	f.requireApproval(week, ledger.OutcomeConfirmed)
+	f.requireOutcomes(f.signClosure("week"), ledger.OutcomeConfirmed)
+	f.requireBalances(95)
 }
 
 // This is a documented limit: registrars and approvers sign the same freezes and unfreezes.

@@ -62,6 +62,8 @@ type fixture struct {
 	readCount  int
 	saltCount  uint64
 	sequences  map[uint32]uint64
+	// approvalSalts holds the salt of each result of signApproval, by ID.
+	approvalSalts map[chain.Hash][8]byte
 }
 
 func newFixture(t testingT, accountCount int, balance uint64) *fixture {

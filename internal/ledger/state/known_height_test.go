@@ -166,7 +166,7 @@ func (f *fixture) signReplacing(earlier approval, rows []ledger.Output) ledger.T
 	return f.signUnsigned(ledger.UnsignedTransaction{
 		Kind: ledger.KindFundPayout, ExpirySlot: distantSlot, Payout: ledger.DerivePayoutID(earlier.name), Payers: earlier.payers, Outputs: rows,
 		Revision: &ledger.Revision{
-			Name: earlier.name, TransactionCount: 1,
+			Name: earlier.name, TransactionCount: 1, BaseSalt: f.findLatestSalt(earlier.name),
 			Base: system.ComputeApprovalDigest(earlier.payers, earlier.rows), Digest: system.ComputeApprovalDigest(earlier.payers, rows),
 		},
 	})

@@ -40,6 +40,8 @@ func (e officeExecutor) executeTransaction(item *candidate) {
 		e.outcomes = contents.RepeatOutcome(ledger.OutcomeExpired)
 	case e.summary.Format >= chain.Format4 && contents.KnownHeight >= e.summary.Height:
 		e.outcomes = contents.RepeatOutcome(ledger.OutcomeUnknownBlock)
+	case contents.Kind != ledger.KindEnrol && e.state.system.IsRestoredAfter(item.transaction.ListSigners(), contents.KnownHeight):
+		e.outcomes = contents.RepeatOutcome(ledger.OutcomeRolesChanged)
 	case e.summary.Format >= chain.Format4 && contents.Kind == ledger.KindFreeze && e.hasUnknownEvent(ledger.KindUnfreeze, e.isByApprover(item)):
 		e.outcomes = contents.RepeatOutcome(ledger.OutcomeSuperseded)
 	case contents.Kind == ledger.KindEnrol:
@@ -90,6 +92,9 @@ func (e officeExecutor) executeSingleRow(item *candidate) ledger.Outcome {
 	case ledger.KindReversePayout:
 		return e.reversePayoutRow(contents.Payout, contents.Account, contents.Outputs[0])
 	case ledger.KindChangeRoles:
+		if e.summary.Format >= chain.Format4 && e.state.system.MayUndoFormat2Revocation(contents, e.state.officeLog) {
+			return ledger.OutcomeRolesChanged
+		}
 		return e.editor.ChangeRoles(contents.RoleChanges)
 	}
 	panic("ledger: no execution rule for " + e.contents.Kind.String())

@@ -179,7 +179,11 @@ func TestRetiredKeyNeverGetsAnAccount(t *testing.T) {
 }
 
 func (f *fixture) signRoleChanges(changes ...ledger.RoleChange) ledger.Transaction {
-	return f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindChangeRoles, ExpirySlot: distantSlot, RoleChanges: changes})
+	contents := ledger.UnsignedTransaction{Kind: ledger.KindChangeRoles, ExpirySlot: distantSlot, RoleChanges: changes}
+	if f.state.next.protocol.Format >= chain.Format4 {
+		return f.signOnline(contents)
+	}
+	return f.signUnsigned(contents)
 }
 
 func (f *fixture) signFreeze(kind ledger.Kind, account uint32, key ed25519.PrivateKey) ledger.Transaction {
@@ -292,6 +296,7 @@ func TestRolesSetByStakeAreAdoptedOnce(t *testing.T) {
 	}
 	f.reloadSnapshot()
 	change := ledger.UnsignedTransaction{Kind: ledger.KindChangeRoles, ExpirySlot: distantSlot, RoleChanges: []ledger.RoleChange{{Role: ledger.RoleRegistrar, Key: derivePublicKey(6)}}}
+	change.KnownHeight = 1
 	f.requireOutcomes(f.signUnsigned(change, deriveKey(8), deriveKey(9)), ledger.OutcomeConfirmed)
 	f.requireOutcomes(f.signFreeze(ledger.KindFreeze, 0, deriveKey(6)), ledger.OutcomeConfirmed)
 }

@@ -60,27 +60,37 @@ func (e *executor) isRevokedPayer(account uint32) bool {
 	return e.lastPayer.isRevoked
 }
 
+// refusesRefund reports whether a revoked payer could spend the money that a payout returns to account.
+func (e officeExecutor) refusesRefund(account uint32) bool {
+	return e.isRevokedPayer(account) && !e.peekAccount(account).Frozen
+}
+
 func (e officeExecutor) fundPayout() (transfer, refund system.Transfer) {
 	contents := &e.contents
 	if contents.Account >= e.summary.AccountCount {
 		e.outcomes = contents.RepeatOutcome(ledger.OutcomeInsufficientFunds)
 		return transfer, refund
 	}
-	balance, log := e.peekAccount(contents.Account).Balance, e.state.officeLog
+	accounts := system.FundingAccounts{Balance: e.peekAccount(contents.Account).Balance, RefusesRefund: e.refusesRefund(contents.Account)}
+	log := e.state.officeLog
 	if len(e.officeLog) > 0 {
 		log = slices.Concat(log, e.officeLog)
 	}
 	// The money of a revoked payer's account is the office's, and passes to its successor.
 	payout := e.editor.GetPayout(contents.Payout)
-	refundsSource := e.summary.Format >= chain.Format4 && payout != nil && payout.Source != contents.Account && !e.isRevokedPayer(payout.Source)
-	e.outcomes, transfer, refund = e.editor.FundPayout(contents, e.summary.AccountCount, balance, refundsSource, log)
+	accounts.RefundsSource = e.summary.Format >= chain.Format4 && payout != nil && payout.Source != contents.Account && !e.isRevokedPayer(payout.Source)
+	e.outcomes, transfer, refund = e.editor.FundPayout(contents, e.summary.AccountCount, accounts, log)
 	e.applyTransfer(transfer)
 	e.applyTransfer(refund)
 	return transfer, refund
 }
 
 func (e officeExecutor) closePayout() system.Transfer {
-	outcome, refund := e.editor.ClosePayout(e.contents.Payout)
+	if payout := e.editor.GetPayout(e.contents.Payout); payout != nil && payout.Balance > 0 && e.refusesRefund(payout.Source) {
+		e.outcomes = append(e.outcomes, ledger.OutcomeRevokedPayer)
+		return system.Transfer{}
+	}
+	outcome, refund := e.editor.ClosePayout(e.contents.Payout, e.state.officeLog)
 	e.outcomes = append(e.outcomes, outcome)
 	e.applyTransfer(refund)
 	return refund
@@ -102,6 +112,9 @@ func (e officeExecutor) reversePayoutRow(id ledger.PayoutID, recipient uint32, r
 	}
 	if outcome == ledger.OutcomeConfirmed {
 		outcome = e.checkRecipient(refund.Recipient)
+	}
+	if outcome == ledger.OutcomeConfirmed && e.refusesRefund(refund.Recipient) {
+		outcome = ledger.OutcomeRevokedPayer
 	}
 	if outcome == ledger.OutcomeConfirmed {
 		outcome = e.debitAccount(recipient, refund.Amount)

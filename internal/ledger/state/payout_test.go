@@ -2,6 +2,7 @@ package state
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -13,7 +14,7 @@ import (
 
 // approval describes a KindFundPayout. Its base is the payout's current state.
 type approval struct {
-	name, repeats string
+	name, repeats string // repeats holds names, separated by commas
 	source        uint32
 	payers        []uint32
 	rows          []ledger.Output
@@ -29,12 +30,18 @@ func (f *fixture) signApproval(a approval) (transactions []ledger.Transaction) {
 	f.saltCount++
 	revision := ledger.Revision{
 		Name: a.name, Digest: system.ComputeApprovalDigest(a.payers, a.rows),
-		TransactionCount: uint16(len(a.rows)), Repeats: ledger.DerivePayoutID(a.repeats),
+		TransactionCount: uint16(len(a.rows)),
+	}
+	for name := range strings.SplitSeq(a.repeats, ",") {
+		revision.Repeats = append(revision.Repeats, ledger.DerivePayoutID(name))
 	}
 	if current := f.getPayout(a.name); current.IsApproved() {
 		revision.Base = system.ComputeApprovalDigest(current.Payers, current.ListApproved())
 		if f.state.next.protocol.Format >= chain.Format4 && current.IsFunded() {
 			revision.Base = system.BindSource(revision.Base, current.Source)
+		}
+		if a.isOffline {
+			revision.BaseSalt = f.findLatestSalt(a.name)
 		}
 	}
 	for index := range a.rows {
@@ -49,9 +56,25 @@ func (f *fixture) signApproval(a approval) (transactions []ledger.Transaction) {
 		}
 		transaction, err := contents.Sign(f.genesis.ID(), approverKeys...)
 		requireNoError(f.t, err)
-		transactions = append(transactions, transaction)
+		if transactions = append(transactions, transaction); f.approvalSalts == nil {
+			f.approvalSalts = make(map[chain.Hash][8]byte)
+		}
+		f.approvalSalts[transaction.ComputeID()] = contents.Salt
 	}
 	return transactions
+}
+
+// findLatestSalt returns the salt of the last KindFundPayout that the ledger has accepted for the payout with name.
+func (f *fixture) findLatestSalt(name string) [8]byte {
+	isRejected := make(map[[8]byte]bool)
+	for _, record := range slices.Backward(f.state.GetSystem().Records) {
+		salt := f.approvalSalts[record.ID]
+		isRejected[salt] = isRejected[salt] || len(record.Outcomes) > 0
+		if record.Payout == ledger.DerivePayoutID(name) && record.Kind == ledger.KindFundPayout && !isRejected[salt] {
+			return salt
+		}
+	}
+	return [8]byte{}
 }
 
 // requireApproval executes a, and compares the outcome of its last transaction.
@@ -133,7 +156,8 @@ func TestApprovalMustAcknowledgeThePayoutThatItRepeats(t *testing.T) {
 		{"part", "", rows[:1], rejected},
 		{"more rows", "", buildRows(1, 5, 2, 5, 3, 5, 4, 5, 5, 5, 6, 5, 7, 5), rejected},
 		{"W1", "", buildRows(1, 6), rejected},
-		{"other amounts", "", buildRows(1, 5, 2, 7, 3, 7), confirmed},
+		{"one equal row", "", buildRows(1, 5, 2, 7, 3, 7), rejected},
+		{"other amounts", "", buildRows(1, 7, 2, 7, 3, 7), confirmed},
 		{"w02", "w01", rows, confirmed},
 		{"second clerk", "w01", rows, rejected},
 		{"w03", "w02", rows, confirmed},

@@ -24,32 +24,6 @@ func (f *fixture) signOldApproval(kind ledger.Kind, name string, rows []ledger.O
 	return f.signUnsigned(contents)
 }
 
-func TestCorrectionMustAcknowledgeThePayoutThatItStartsToRepeat(t *testing.T) {
-	const confirmed, rejected = ledger.OutcomeConfirmed, ledger.OutcomeRepeatsEarlier
-	f, north := newFixture(t, 9, 1000), buildRows(1, 5, 2, 5, 3, 5)
-	for _, step := range []struct {
-		name, repeats string
-		rows          []ledger.Output
-		expected      ledger.Outcome
-	}{
-		{"north", "", north, confirmed},
-		{"south", "", buildRows(4, 5, 5, 5, 6, 5, 7, 5), confirmed},
-		{"south", "", north, rejected},
-		{"south", "", buildRows(1, 5, 4, 5, 5, 5, 6, 5, 7, 5), rejected},
-		{"south", "", buildRows(4, 6, 5, 5, 8, 5), confirmed},
-		{"south", "north", north, rejected},
-		{"south", "north", buildRows(1, 5, 4, 6, 5, 5, 8, 5), confirmed},
-		{"next", "north", north, confirmed},
-		// The approvers of these already know the repetition.
-		{"next", "", buildRows(1, 5, 2, 5, 3, 6), confirmed},
-		{"next", "", north, confirmed},
-	} {
-		next := approval{name: step.name, repeats: step.repeats, payers: []uint32{0}, rows: step.rows}
-		f.requireApproval(next, step.expected)
-	}
-	f.requireBalances(949)
-}
-
 // The proposal was signed before the upgrade, and the office has since approved its file again.
 func TestOldProposalDoesNotRepeatAFundedPayout(t *testing.T) {
 	for _, kind := range []ledger.Kind{ledger.KindApprovePayout, ledger.KindRevisePayout} {
@@ -120,30 +94,6 @@ func TestSupersededListOfAnOldPayoutPaysNoRow(t *testing.T) {
 	f.requireOutcomes(f.signPart(0, 4, ledger.Part{}, buildRows(1, 1, 2, 1)...), confirmed, confirmed)
 }
 
-// Two clerks repeat one payout: one by a correction of an older payout, and the other under a new name.
-func TestApprovalMustAcknowledgeACorrectionThatRepeatsTheSamePayout(t *testing.T) {
-	const confirmed, rejected = ledger.OutcomeConfirmed, ledger.OutcomeRepeatsEarlier
-	for _, format := range []chain.Format{chain.Format2, chain.Format3} {
-		f, payers, rows := newFormatFixture(t, format, 9, 1000), []uint32{0}, buildRows(1, 5, 2, 5, 3, 5)
-		older := approval{name: "older", payers: payers, rows: buildRows(4, 5)}
-		if format == chain.Format2 {
-			f.commitBlock(f.signOldApproval(ledger.KindRevisePayout, older.name, older.rows))
-			f.setParent(1000, chain.Protocol{})
-		} else {
-			f.requireApproval(older, confirmed)
-		}
-		f.requireApproval(approval{name: "week", payers: payers, rows: rows}, confirmed)
-		f.requireApproval(approval{name: "older", repeats: "week", payers: payers, rows: rows}, rejected)
-		f.requireApproval(approval{name: "new", repeats: "week", payers: payers, rows: rows}, confirmed)
-		next := approval{name: "next", repeats: "week", payers: payers, rows: rows}
-		f.requireApproval(next, rejected)
-		// An ordinary correction does not change which payout is the latest.
-		f.requireApproval(approval{name: "week", payers: payers, rows: buildRows(1, 5, 2, 5, 3, 6)}, confirmed)
-		next.repeats = "new"
-		f.requireApproval(next, confirmed)
-	}
-}
-
 // Two clerks repeat the first week. Between their approvals, a correction adds the row of another payout to that week.
 func TestCorrectionDoesNotMakeAPayoutCoverItsRepetition(t *testing.T) {
 	const confirmed = ledger.OutcomeConfirmed
@@ -203,32 +153,6 @@ func TestSmallRepetitionDoesNotAcknowledgeTheWholeFile(t *testing.T) {
 	f.requireApproval(approval{name: "extra", payers: payers, rows: buildRows(1, 5, 5, 5, 6, 5, 7, 5)}, confirmed)
 }
 
-// Half of the present rows and half of the added ones equal the week's, and together they are most of the file.
-func TestCorrectionDoesNotBecomeARepetitionInTwoHalves(t *testing.T) {
-	const confirmed, rejected = ledger.OutcomeConfirmed, ledger.OutcomeRepeatsEarlier
-	f, payers, rows := newFixture(t, 9, 1000), []uint32{0}, buildRows(1, 5, 2, 5, 3, 5, 4, 5, 7, 5, 8, 5)
-	f.requireApproval(approval{name: "week", payers: payers, rows: rows[:4]}, confirmed)
-	f.requireApproval(approval{name: "south", payers: payers, rows: rows}, rejected)
-	f.requireApproval(approval{name: "south", payers: payers, rows: buildRows(1, 5, 2, 5, 5, 5, 6, 5)}, confirmed)
-	f.requireApproval(approval{name: "south", payers: payers, rows: rows}, rejected)
-	f.requireApproval(approval{name: "south", payers: payers, rows: buildRows(1, 5, 2, 5, 7, 5, 8, 5)}, confirmed)
-}
-
-// Without its other rows the payout would pass for an acknowledged repetition, and then take the week's file.
-func TestWithdrawalOfRowsAcknowledgesNoRepetition(t *testing.T) {
-	for _, isWithdrawn := range []bool{false, true} {
-		t.Run(fmt.Sprint("withdrawn ", isWithdrawn), func(t *testing.T) {
-			f, payers, rows := newFixture(t, 9, 1000), []uint32{0}, buildRows(1, 5, 2, 5, 3, 5, 4, 5, 5, 5, 6, 5)
-			f.requireApproval(approval{name: "week", payers: payers, rows: rows[:4]}, ledger.OutcomeConfirmed)
-			f.requireApproval(approval{name: "south", payers: payers, rows: rows[2:]}, ledger.OutcomeConfirmed)
-			if isWithdrawn {
-				f.commitBlock(f.signApproval(approval{name: "south", payers: payers, rows: rows[2:4]})...)
-			}
-			f.requireApproval(approval{name: "south", payers: payers, rows: rows[:4]}, ledger.OutcomeRepeatsEarlier)
-		})
-	}
-}
-
 // A payout has paid 2 of its 5 rows and can pay no other. Approving the whole file again would pay those 2 twice.
 func TestApprovalMustAcknowledgeAPayoutThatEndedPartlyPaid(t *testing.T) {
 	const confirmed, rejected = ledger.OutcomeConfirmed, ledger.OutcomeRepeatsEarlier
@@ -283,12 +207,13 @@ func TestReversedRowDoesNotLetACorrectionRepeatAnotherPayout(t *testing.T) {
 	}
 }
 
-// TestRandomPayoutsRepeatNothingUnacknowledged approves parts of one file, never with Revision.Repeats. Two payouts
-// may then pay one row only if they share at most half of their rows.
+// TestRandomPayoutsRepeatNothingUnacknowledged approves parts of one file, never with Revision.Repeats. No two
+// payouts may then pay one row, or in format 3 only if they share at most half of their rows.
 func TestRandomPayoutsRepeatNothingUnacknowledged(t *testing.T) {
 	const rowCount = 4
 	rapid.Check(t, func(t *rapid.T) {
-		f, names := newFixture(t, 1+rowCount, 1000), []string{"a", "b", "c"}
+		format := rapid.SampledFrom([]chain.Format{chain.Format3, chain.Format4}).Draw(t, "format")
+		f, names := newFormatFixture(t, format, 1+rowCount, 1000), []string{"a", "b", "c"}
 		var pending []ledger.Transaction
 		for range 30 {
 			name := rapid.SampledFrom(names).Draw(t, "name")
@@ -308,13 +233,13 @@ func TestRandomPayoutsRepeatNothingUnacknowledged(t *testing.T) {
 			f.commitBlock(pending[:count]...)
 			pending = slices.Clone(pending[count:])
 			for index, name := range names {
-				requireNoRepeatedPayment(t, f.getPayout(name), f.getPayout(names[(index+1)%len(names)]))
+				requireNoRepeatedPayment(t, format, f.getPayout(name), f.getPayout(names[(index+1)%len(names)]))
 			}
 		}
 	})
 }
 
-func requireNoRepeatedPayment(t *rapid.T, first, second *system.Payout) {
+func requireNoRepeatedPayment(t *rapid.T, format chain.Format, first, second *system.Payout) {
 	if !first.IsApproved() || !second.IsApproved() {
 		return
 	}
@@ -328,7 +253,7 @@ func requireNoRepeatedPayment(t *rapid.T, first, second *system.Payout) {
 			paidTwiceCount++
 		}
 	}
-	if paidTwiceCount > 0 && 2*sharedCount > min(first.ApprovedCount, second.ApprovedCount) {
+	if paidTwiceCount > 0 && (format >= chain.Format4 || 2*sharedCount > min(first.ApprovedCount, second.ApprovedCount)) {
 		t.Fatalf("%q and %q share %d rows and both paid %d", first.Name, second.Name, sharedCount, paidTwiceCount)
 	}
 }

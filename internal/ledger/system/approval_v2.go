@@ -62,16 +62,18 @@ func (e *Editor) RevisePayout(contents *ledger.UnsignedTransaction, accountCount
 // repeatsFundedPayout reports whether name, or the outputs that payout lacks, repeat a payout of format 3, which the
 // signers of an older proposal cannot have seen.
 func (e *Editor) repeatsFundedPayout(payout *Payout, name string, outputs []ledger.Output) bool {
-	var added *Payout
+	var rows, added *Payout
 	for _, other := range e.next.Payouts {
 		if !other.IsFunded() {
 			continue
 		}
 		if added == nil {
-			added, _ = payout.SplitCorrection(outputs)
-			added.Name = name
+			added, _ = payout.splitCorrection(outputs)
+			rows, added.Name = NewCandidate(name, outputs), name
+			payout.copyPaidRows(rows)
 		}
-		if other.IsRepeatedBy(added) {
+		if e.protocol.Format < chain.Format4 && other.isRepeatedInFormat3(added) ||
+			e.protocol.Format >= chain.Format4 && (other.hasSimilarName(name) || len(other.listRepeatedRecipients(payout, rows)) > 0) {
 			return true
 		}
 	}

@@ -145,7 +145,9 @@ func (s *State) HasLostRole(key chain.Key, role ledger.RoleSet) bool {
 func (e *Editor) Finish(supply Supply) *State {
 	next := &e.next
 	if !e.isFormat1() && next.HasReplacedRoles(e.protocol) {
-		e.replaceRoles(ledger.NewRoleTable(e.protocol.Roles))
+		roles := ledger.NewRoleTable(e.protocol.Roles)
+		e.recordRestoredKeys(roles)
+		e.replaceRoles(roles)
 		next.rolesEpoch = e.protocol.RolesEpoch
 	}
 	for _, payout := range e.editedPayouts {

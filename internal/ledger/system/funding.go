@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/codec"
 )
@@ -85,19 +86,27 @@ func (s *State) SumPayoutBalances() (total uint64) {
 	return total
 }
 
-// FundPayout executes KindFundPayout, whose Account exists and has sourceBalance, and returns one outcome per row. The
-// caller applies both transfers. If the last transaction of a revision is rejected whole, the payout stays as it was.
-// With refundsSource and a base that binds the present source, the payout's balance returns to that source, and Account
-// funds all unpaid rows. log is the office log up to contents.
+// FundingAccounts describes the accounts that a KindFundPayout involves.
+type FundingAccounts struct {
+	// Balance is that of the transaction's Account, which must not be credited if RefusesRefund is set.
+	Balance       uint64
+	RefusesRefund bool
+	// RefundsSource returns the payout's balance to its present source, so that Account funds all unpaid rows.
+	RefundsSource bool
+}
+
+// FundPayout executes KindFundPayout, whose Account exists, and returns one outcome per row. The caller applies both
+// transfers. If the last transaction of a revision is rejected whole, the payout stays as it was. log is the office log
+// up to contents.
 func (e *Editor) FundPayout(
-	contents *ledger.UnsignedTransaction, accountCount uint32, sourceBalance uint64, refundsSource bool, log []Record,
+	contents *ledger.UnsignedTransaction, accountCount uint32, accounts FundingAccounts, log []Record,
 ) (_ []ledger.Outcome, transfer, refund Transfer) {
 	payout, transfer := e.editPayout(contents.Payout), Transfer{Account: contents.Account}
 	if payout.Closed {
 		return contents.RepeatOutcome(ledger.OutcomePayoutClosed), transfer, refund
 	}
-	// The base alone does not show a revision that a later one has undone.
-	if contents.KnownHeight != 0 && payout.revisionHeight > contents.KnownHeight {
+	// Approvers who did not sign the present source do not know whose money would pay.
+	if e.protocol.Format >= chain.Format4 && payout.IsFunded() && payout.Source != contents.Account && !payout.acceptsBoundBase(contents, e.protocol.Format) {
 		payout.takeDraft(contents)
 		return contents.RepeatOutcome(ledger.OutcomeApprovalChanged), transfer, refund
 	}
@@ -106,27 +115,27 @@ func (e *Editor) FundPayout(
 		return outcomes, transfer, refund
 	}
 	rows.Name = contents.Revision.Name
-	repeatedIDs := e.next.findNewRepeats(payout, rows, log)
 	isNew := !payout.IsApproved()
-	// Repetitions are ordered by their first approval, so a correction must not make the whole payout a new one.
-	becomesRepetition := !isNew && e.next.becomesRepetition(payout, rows, repeatedIDs)
-	if becomesRepetition || !e.next.isAcknowledged(repeatedIDs, contents, log) {
+	if e.hasUncoveredRepeat(contents, rows, log) {
 		return contents.RepeatOutcome(ledger.OutcomeRepeatsEarlier), transfer, refund
 	}
 	if isNew || payout.IsFunded() {
 		_, required := rows.SumUnpaid()
 		keptBalance := payout.Balance
-		if refundsSource = refundsSource && payout.acceptsBoundBase(contents, e.protocol.Format); refundsSource {
+		if accounts.RefundsSource {
 			keptBalance = 0
 		}
-		if required > keptBalance+sourceBalance {
+		if required > keptBalance+accounts.Balance {
 			return contents.RepeatOutcome(ledger.OutcomeInsufficientFunds), transfer, refund
+		}
+		if required < keptBalance && accounts.RefusesRefund {
+			return contents.RepeatOutcome(ledger.OutcomeRevokedPayer), transfer, refund
 		}
 		if keptBalance < payout.Balance {
 			refund = Transfer{payout.Source, int64(payout.Balance)}
 		}
 		transfer.Change = int64(keptBalance) - int64(required)
-		if !refundsSource { // Account succeeds the source, also in its paid rows.
+		if !accounts.RefundsSource { // Account succeeds the source, also in its paid rows.
 			payout.Source = contents.Account
 		}
 		payout.rowSources = payout.listOtherSources(rows, contents.Account)
@@ -134,6 +143,10 @@ func (e *Editor) FundPayout(
 	}
 	if isNew {
 		payout.ApprovalNumber, payout.ApprovalSlot = uint64(e.next.OfficeLog.count)+1, e.getSlot()
+	}
+	if isNew && e.protocol.Format >= chain.Format4 {
+		isUnapproved := func(id ledger.PayoutID) bool { return !e.next.Payouts[id].IsApproved() }
+		payout.approvalHeight, payout.repeatedIDs = e.height, slices.DeleteFunc(slices.Clone(contents.Revision.Repeats), isUnapproved)
 	}
 	payout.Name = rows.Name
 	e.replaceApproval(payout, rows, contents)

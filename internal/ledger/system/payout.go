@@ -54,13 +54,8 @@ type Payout struct {
 	// revisionDigest is Revision.Digest of the latest revision, or zero. If one of its rows did not take effect in
 	// format 4, it is the digest of the resulting rows.
 	revisionDigest chain.Hash
-	// revisionHeight is the height of the latest revision, or 0 if that was before format 4.
-	revisionHeight uint64
-	// rowSources holds the paid rows that an account other than Source has funded, in ascending order.
-	rowSources []rowSource
-	// sampledRows holds some of the paid rows, once format 4 has deleted the pages.
-	sampledRows []ledger.Output
-	drafts      []draft
+	format4Fields
+	drafts []draft
 	// removedPayers holds the accounts that a revision took from Payers, in ascending order.
 	removedPayers []uint32
 	// closeNumber orders the closed payouts that have their rows, and is 0 in any other.
@@ -68,6 +63,22 @@ type Payout struct {
 	digest      chain.Hash
 	// approvalDigest caches ComputeApprovalDigest while the payout is editable.
 	approvalDigest chain.Hash
+}
+
+// format4Fields holds the fields that format 4 adds to a payout. Its slices are replaced and never edited, and those of
+// rows ascend by recipient.
+type format4Fields struct {
+	// The heights of the first KindFundPayout and of the latest revision, or 0 if that was before format 4.
+	approvalHeight, revisionHeight uint64
+	// revisionSalt is the Salt of the revision at revisionHeight.
+	revisionSalt [8]byte
+	// repeatedIDs holds the approved payouts that the first approval named.
+	repeatedIDs []ledger.PayoutID
+	// rowSources holds the paid rows that an account other than Source has funded.
+	rowSources []rowSource
+	rowHeights []rowHeight
+	// keptRows holds the paid rows, once format 4 has deleted the pages.
+	keptRows []ledger.Output
 }
 
 // IsApproved reports whether an approval has taken effect. p may be nil.
@@ -85,8 +96,7 @@ func (p *Payout) clone() *Payout {
 	}
 	return &Payout{
 		PayoutSummary: p.PayoutSummary, Funding: p.Funding, pages: slices.Clone(p.pages), drafts: slices.Clone(p.drafts),
-		revisionDigest: p.revisionDigest, revisionHeight: p.revisionHeight, removedPayers: p.removedPayers, closeNumber: p.closeNumber,
-		rowSources: p.rowSources, sampledRows: p.sampledRows,
+		revisionDigest: p.revisionDigest, format4Fields: p.format4Fields, removedPayers: p.removedPayers, closeNumber: p.closeNumber,
 	}
 }
 
@@ -186,33 +196,42 @@ func (p *Payout) computeDigest() {
 	if p.Funding != (Funding{}) {
 		p.digest = chain.ComputeHash("funded payout", p.Funding.appendTo(p.digest[:]))
 	}
-	if p.revisionHeight != 0 {
-		p.digest = chain.ComputeHash("revised payout", appendUvarints(p.digest[:], p.revisionHeight))
-	}
-	if len(p.rowSources)+len(p.sampledRows) > 0 {
-		p.digest = chain.ComputeHash("payout row lists", p.appendRowLists(p.digest[:]))
+	if encoded = p.appendFormat4Fields(nil); slices.Max(encoded) != 0 {
+		p.digest = chain.ComputeHash("revised payout", slices.Concat(p.digest[:], encoded))
 	}
 }
 
-func (p *Payout) appendRowLists(buffer []byte) []byte {
-	buffer = appendUvarints(buffer, uint64(len(p.rowSources)))
-	for _, row := range p.rowSources {
+func (f *format4Fields) appendFormat4Fields(buffer []byte) []byte {
+	buffer = append(appendUvarints(buffer, f.approvalHeight, f.revisionHeight), f.revisionSalt[:]...)
+	buffer = appendUvarints(wire.AppendList(buffer, f.repeatedIDs), uint64(len(f.rowSources)))
+	for _, row := range f.rowSources {
 		buffer = appendUvarints(buffer, uint64(row.recipient), uint64(row.source))
 	}
-	buffer = appendUvarints(buffer, uint64(len(p.sampledRows)))
-	for _, row := range p.sampledRows {
+	buffer = appendUvarints(buffer, uint64(len(f.rowHeights)))
+	for _, row := range f.rowHeights {
+		buffer = appendUvarints(buffer, uint64(row.recipient), row.height)
+	}
+	buffer = appendUvarints(buffer, uint64(len(f.keptRows)))
+	for _, row := range f.keptRows {
 		buffer = appendUvarints(buffer, uint64(row.Recipient), row.Amount)
 	}
 	return buffer
 }
 
-func (p *Payout) readRowLists(reader *wire.Reader) {
-	p.rowSources = wire.ReadList(reader, len(p.pages)*payoutPageSize, func(reader *wire.Reader) rowSource {
+func readFormat4Fields(reader *wire.Reader, maxRowCount int) (f format4Fields) {
+	f.approvalHeight, f.revisionHeight = reader.Uvarint(), reader.Uvarint()
+	reader.Fill(f.revisionSalt[:])
+	f.repeatedIDs = wire.ReadList(reader, ledger.MaxRepeats, ledger.ReadPayoutID)
+	f.rowSources = wire.ReadList(reader, maxRowCount, func(reader *wire.Reader) rowSource {
 		return rowSource{codec.ReadAccountNumber(reader), codec.ReadAccountNumber(reader)}
 	})
-	p.sampledRows = wire.ReadList(reader, maxSampledRows, func(reader *wire.Reader) ledger.Output {
+	f.rowHeights = wire.ReadList(reader, maxRowCount, func(reader *wire.Reader) rowHeight {
+		return rowHeight{codec.ReadAccountNumber(reader), reader.Uvarint()}
+	})
+	f.keptRows = wire.ReadList(reader, maxKeptRows, func(reader *wire.Reader) ledger.Output {
 		return ledger.Output{Recipient: codec.ReadAccountNumber(reader), Amount: reader.Uvarint()}
 	})
+	return f
 }
 
 func (p *payoutPage) appendTo(buffer []byte) []byte {
@@ -263,14 +282,10 @@ func (p *Payout) appendTo(buffer []byte, format chain.Format) []byte {
 	if buffer = p.Funding.appendTo(buffer); format == chain.Format3 {
 		return buffer
 	}
-	return p.appendRowLists(appendUvarints(buffer, p.revisionHeight))
+	return p.appendFormat4Fields(buffer)
 }
 
 func readPayout(reader *wire.Reader, format chain.Format) *Payout {
-	return readPayoutWithDrafts(reader, format, reader.Len())
-}
-
-func readPayoutWithDrafts(reader *wire.Reader, format chain.Format, maxDraftCount int) *Payout {
 	record, flags := new(Payout), reader.Bounded(flagClosed|flagHistory)
 	if flags&flagHistory != 0 {
 		record.removedPayers, record.closeNumber = codec.ReadAccountNumbers(reader, ledger.MaxAccounts), reader.Uvarint()
@@ -297,7 +312,7 @@ func readPayoutWithDrafts(reader *wire.Reader, format chain.Format, maxDraftCoun
 	}
 	if format != chain.Format1 {
 		record.revisionDigest, record.ReversedCount, record.ReversedTotal = chain.ReadHash(reader), reader.Uvarint(), reader.Uvarint()
-		record.drafts = wire.ReadList(reader, maxDraftCount, func(reader *wire.Reader) draft {
+		record.drafts = wire.ReadList(reader, reader.Len(), func(reader *wire.Reader) draft {
 			return draft{chain.ReadHash(reader), reader.Uvarint(), readPayout(reader, chain.Format1)}
 		})
 	}
@@ -305,8 +320,7 @@ func readPayoutWithDrafts(reader *wire.Reader, format chain.Format, maxDraftCoun
 		record.Funding = readFunding(reader)
 	}
 	if format >= chain.Format4 {
-		record.revisionHeight = reader.Uvarint()
-		record.readRowLists(reader)
+		record.format4Fields = readFormat4Fields(reader, len(record.pages)*payoutPageSize)
 	}
 	record.computeDigest()
 	return record

@@ -20,7 +20,7 @@ func closePaidPayout(parent *State, payer uint32, pageCount int) *State {
 	editor := parent.NewEditor(format2Protocol, 1, 0)
 	editor.ApprovePayout(contents, ledger.MaxAccounts)
 	editor.MarkPaid(contents.Payout, contents.Outputs[0])
-	editor.ClosePayout(contents.Payout)
+	editor.ClosePayout(contents.Payout, nil)
 	editor.AddRecord(Record{})
 	return editor.Finish(Supply{})
 }

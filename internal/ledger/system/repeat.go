@@ -2,6 +2,7 @@ package system
 
 import (
 	"cmp"
+	"iter"
 	"regexp"
 	"slices"
 	"strings"
@@ -11,8 +12,9 @@ import (
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
-// An approval that repeats an earlier one may be next week's or a mistake, and only its approvers can tell. So it names
-// the repetition that they know of, and the ledger rejects it if there is a later one. See journal/payout-funding.md.
+// A row that another payout also pays may be next week's or a mistake, and only the approvers can tell. So an approval
+// must cover every payout that it repeats. It covers the payouts that it names, and those that their first approvals
+// covered. See journal/bug-shared-rows.md.
 
 // nameParts matches a name's letters, and its numbers without leading zeros. It uses no Unicode table, because those
 // differ between Go versions and every validator must get the same result.
@@ -41,7 +43,13 @@ func buildNameKey(name string) string {
 	return key.String()
 }
 
-// NewCandidate returns a payout with name and outputs, for FindRepeated and CountEqualRows.
+// hasSimilarName reports whether name is another spelling of p's.
+func (p *Payout) hasSimilarName(name string) bool {
+	key := buildNameKey(name)
+	return key != "" && key == buildNameKey(p.Name)
+}
+
+// NewCandidate returns a payout with name and outputs, for FindRepeats and CountEqualRows.
 func NewCandidate(name string, outputs []ledger.Output) *Payout {
 	candidate := &Payout{Funding: Funding{Name: name}}
 	candidate.approveRows(outputs, ledger.MaxAccounts)
@@ -56,196 +64,190 @@ func DecodePayout(data []byte) (*Payout, error) {
 	return wire.Decode(data, func(reader *wire.Reader) *Payout { return readPayout(reader, chain.CurrentFormat) })
 }
 
-// DecodeCandidate is DecodePayout for the rows of a file, which have no drafts and therefore a bounded size.
+// EncodeCandidate inverts DecodeCandidate.
+func (p *Payout) EncodeCandidate() []byte {
+	return p.appendTo(wire.AppendSized(nil, []byte(p.Name)), chain.Format1)
+}
+
+// DecodeCandidate parses a name and rows, which unlike a whole payout have a bounded size.
 func DecodeCandidate(data []byte) (*Payout, error) {
-	return wire.Decode(data, func(reader *wire.Reader) *Payout { return readPayoutWithDrafts(reader, chain.CurrentFormat, 0) })
+	return wire.Decode(data, func(reader *wire.Reader) *Payout {
+		name, candidate := string(reader.Sized(ledger.MaxPayoutNameSize)), readPayout(reader, chain.Format1)
+		candidate.Name = name
+		return candidate
+	})
+}
+
+// rowPair holds the rows that a payout and a candidate have for one recipient.
+type rowPair struct {
+	recipient      uint32
+	own, candidate PayoutRow
+}
+
+// listRowPairs yields each recipient that has a row in both p and candidate.
+func (p *Payout) listRowPairs(candidate *Payout) iter.Seq[rowPair] {
+	return func(yield func(rowPair) bool) {
+		for _, kept := range p.keptRows {
+			row := candidate.GetRow(kept.Recipient)
+			if row.Amount != 0 && !yield(rowPair{kept.Recipient, PayoutRow{Amount: kept.Amount, Paid: true}, row}) {
+				return
+			}
+		}
+		for _, page := range p.pages {
+			position, found := candidate.findPage(page.index * payoutPageSize)
+			for offset := uint32(0); found && offset < payoutPageSize; offset++ {
+				own, value := page.rows[offset], candidate.pages[position].rows[offset]
+				if own != 0 && value != 0 && !yield(rowPair{page.index*payoutPageSize + offset, decodeRow(own), decodeRow(value)}) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // CountEqualRows returns how many unpaid rows of candidate p has in any state, to how many of candidate's recipients it
 // has paid any amount that is not reversed, and how many of the equal rows it can still pay.
 func (p *Payout) CountEqualRows(candidate *Payout) (equalCount, paidCount, payableCount uint64) {
-	for _, page := range candidate.pages {
-		position, found := p.findPage(page.index * payoutPageSize)
-		for offset := 0; found && offset < payoutPageSize; offset++ {
-			value, own := page.rows[offset], p.pages[position].rows[offset]
-			if value == 0 {
-				continue
-			}
-			if own&^(rowPaid|rowReversed) == value {
-				equalCount++
-			}
-			if own&(rowPaid|rowReversed) == rowPaid {
-				paidCount++
-			} else if own == value && !p.Closed {
-				payableCount++
-			}
+	for pair := range p.listRowPairs(candidate) {
+		isEqual := pair.own.Amount == pair.candidate.Amount && !pair.candidate.Paid
+		if isEqual {
+			equalCount++
+		}
+		if pair.own.Paid && !pair.own.Reversed {
+			paidCount++
+		} else if isEqual && !pair.own.Paid && !p.Closed {
+			payableCount++
 		}
 	}
 	return equalCount, paidCount, payableCount
 }
 
-// IsRepeatedBy reports whether the name of candidate is another spelling of p's, or they share more than half of the
-// rows of either. The rows of a closed payout count only if it has paid one of candidate's recipients. Once they are
-// deleted, candidate must have more than half of their sample.
-func (p *Payout) IsRepeatedBy(candidate *Payout) bool {
-	if !p.IsApproved() {
-		return false
-	}
-	equalCount, paidCount, _ := p.CountEqualRows(candidate)
-	nameKey := buildNameKey(candidate.Name)
-	hasEqualName := nameKey != "" && nameKey == buildNameKey(p.Name)
-	hasEqualRows := 2*equalCount > min(candidate.ApprovedCount, p.ApprovedCount)
-	sampledCount := 0
-	for _, row := range p.sampledRows {
-		if candidate.GetRow(row.Recipient) == (PayoutRow{Amount: row.Amount}) {
-			sampledCount++
-		}
-	}
-	return hasEqualName || hasEqualRows && (!p.Closed || paidCount > 0) || 2*sampledCount > len(p.sampledRows)
+// isPayment reports whether p has paid row without a reversal, or can still pay it.
+func (p *Payout) isPayment(row PayoutRow) bool {
+	return row.Amount != 0 && !row.Reversed && (row.Paid || !p.Closed)
 }
 
-// IsSampled reports whether only a sample of the payout's rows remains.
-func (p *Payout) IsSampled() bool { return len(p.sampledRows) > 0 }
+// isAdded reports whether a revision of p that leaves recipient with row makes that row payable.
+func (p *Payout) isAdded(recipient uint32, row PayoutRow) bool {
+	return !row.Paid && row != p.GetRow(recipient)
+}
 
-// CountOverlap returns how many rows of candidate p has paid without a reversal, or can still pay, at the same amount.
-func (p *Payout) CountOverlap(candidate *Payout) (rowCount uint64) {
-	for _, page := range candidate.pages {
-		position, found := p.findPage(page.index * payoutPageSize)
-		for offset := 0; found && offset < payoutPageSize; offset++ {
-			if value, own := page.rows[offset], p.pages[position].rows[offset]; value != 0 && (own == value|rowPaid || own == value && !p.Closed) {
-				rowCount++
+// listRepeatedRecipients returns the accounts that p pays, and that present pays again if it gets rows. An added row
+// counts if it equals p's. If p and rows have any equal row, they may be versions of one file, and so each account that
+// present did not pay counts at any amount.
+func (p *Payout) listRepeatedRecipients(present, rows *Payout) (recipients []uint32) {
+	hasEqualRow := false
+	for pair := range p.listRowPairs(rows) {
+		isEqual := pair.own.Amount == pair.candidate.Amount
+		hasEqualRow = hasEqualRow || isEqual
+		if p.isPayment(pair.own) && present.isAdded(pair.recipient, pair.candidate) && (isEqual || !present.isPayment(present.GetRow(pair.recipient))) {
+			recipients = append(recipients, pair.recipient)
+		}
+	}
+	if !hasEqualRow {
+		return nil
+	}
+	return recipients
+}
+
+// rowHeight is the height of the correction that added or changed the row of recipient.
+type rowHeight struct {
+	recipient uint32
+	height    uint64
+}
+
+// getRowHeight returns 0 for a row from the first approval, or from before format 4.
+func (p *Payout) getRowHeight(recipient uint32) uint64 {
+	compareRecipient := func(row rowHeight, recipient uint32) int { return cmp.Compare(row.recipient, recipient) }
+	if index, found := slices.BinarySearchFunc(p.rowHeights, recipient, compareRecipient); found {
+		return p.rowHeights[index].height
+	}
+	return 0
+}
+
+// listRowHeights returns the rowHeights of p after a correction at height has given it rows.
+func (p *Payout) listRowHeights(rows *Payout, height uint64) (heights []rowHeight) {
+	for recipient, row := range rows.ListRows() {
+		if p.isAdded(recipient, row) {
+			heights = append(heights, rowHeight{recipient, height})
+		} else if earlier := p.getRowHeight(recipient); earlier != 0 {
+			heights = append(heights, rowHeight{recipient, earlier})
+		}
+	}
+	return heights
+}
+
+// Repeat describes a payout that an approval repeats.
+type Repeat struct {
+	ID   ledger.PayoutID `json:"id"`
+	Name string          `json:"name"`
+	// LatestRowCount is the number of repeated rows that no later payout pays.
+	LatestRowCount int  `json:"latest_rows"`
+	IsCovered      bool `json:"covered"`
+	// NeedsName marks the payouts whose names, added to the approval's, would cover all the others.
+	NeedsName bool `json:"needs_name"`
+}
+
+// Acknowledgement is what the approvers of a payout sign about other payouts.
+type Acknowledgement struct {
+	Repeats     []ledger.PayoutID
+	KnownHeight uint64
+}
+
+// FindRepeats returns the payouts that an approval of the payout with id repeats, latest first. rows is a result of
+// NewCandidate or DecodeCandidate, and is modified. log is the office log.
+func (s *State) FindRepeats(id ledger.PayoutID, rows *Payout, signed Acknowledgement, log []Record) []Repeat {
+	if present := s.Payouts[id]; present != nil {
+		present.copyPaidRows(rows)
+	}
+	return s.findRepeats(id, rows, signed, log, true)
+}
+
+// findRepeats takes the rows that the payout with ownID is to have. Without includesCovered, it skips the covered
+// payouts and counts no rows.
+func (s *State) findRepeats(ownID ledger.PayoutID, rows *Payout, signed Acknowledgement, log []Record, includesCovered bool) (repeats []Repeat) {
+	present, covered := cmp.Or(s.Payouts[ownID], new(Payout)), s.newCoverage(log)
+	completed := &coverage{covered.payouts, covered.numbers, make(map[ledger.PayoutID]uint64)}
+	for _, id := range signed.Repeats {
+		if id != ownID {
+			covered.addNamed(id, signed.KnownHeight)
+		}
+	}
+	ids := slices.DeleteFunc(sortPayoutIDs(s.Payouts), func(id ledger.PayoutID) bool { return id == ownID || !s.Payouts[id].IsApproved() })
+	slices.SortStableFunc(ids, func(a, b ledger.PayoutID) int { return cmp.Compare(covered.numbers[b], covered.numbers[a]) })
+	var isCounted []bool
+	if includesCovered {
+		isCounted = make([]bool, ledger.MaxAccounts)
+	}
+	for _, id := range ids {
+		other := s.Payouts[id]
+		if height, isCovered := covered.heights[id]; isCovered && !includesCovered && other.revisionHeight <= height {
+			continue
+		}
+		recipients := other.listRepeatedRecipients(present, rows)
+		if len(recipients) == 0 && (present.IsApproved() || !other.hasSimilarName(rows.Name)) {
+			continue
+		}
+		repeat := Repeat{ID: id, Name: other.Name, IsCovered: covered.coversRows(id, recipients)}
+		if repeat.NeedsName = !repeat.IsCovered && !completed.coversRows(id, recipients); repeat.NeedsName {
+			completed.addNamed(id, signed.KnownHeight)
+		}
+		for _, recipient := range recipients {
+			if includesCovered && !isCounted[recipient] {
+				isCounted[recipient], repeat.LatestRowCount = true, repeat.LatestRowCount+1
 			}
 		}
-	}
-	return rowCount
-}
-
-// becomesRepetition reports whether rows, as the correction of payout, repeat one of repeatedIDs, or another payout
-// that the present rows do not repeat. So the rows of two funded payouts repeat each other only if a first approval
-// has acknowledged that.
-func (s *State) becomesRepetition(payout, rows *Payout, repeatedIDs []ledger.PayoutID) bool {
-	present, corrected := NewCandidate("", payout.ListApproved()), NewCandidate("", rows.ListApproved())
-	for id, other := range s.Payouts {
-		isRepeated := other != payout && other.IsRepeatedBy(corrected)
-		if isRepeated && (slices.Contains(repeatedIDs, id) || !other.IsRepeatedBy(present)) {
-			return true
+		if includesCovered || !repeat.IsCovered {
+			repeats = append(repeats, repeat)
 		}
 	}
-	return false
+	return repeats
 }
 
-// getApprovalNumber orders the approved payouts. Those of format 1 all get 0, since their records name no payout.
-func (s *State) getApprovalNumber(id ledger.PayoutID, log []Record) uint64 {
-	if payout := s.Payouts[id]; payout.IsFunded() {
-		return payout.ApprovalNumber
+// hasUncoveredRepeat reports whether contents, which gives its payout rows, repeats a payout that it does not cover.
+func (e *Editor) hasUncoveredRepeat(contents *ledger.UnsignedTransaction, rows *Payout, log []Record) bool {
+	if e.protocol.Format < chain.Format4 {
+		return e.next.hasFormat3Repeat(contents, rows, log)
 	}
-	isApproval := func(record Record) bool { return record.Payout == id && record.Kind.IsPayoutApproval() }
-	return uint64(slices.IndexFunc(log, isApproval) + 1)
+	return len(e.next.findRepeats(contents.Payout, rows, Acknowledgement{contents.Revision.Repeats, contents.KnownHeight}, log, false)) > 0
 }
-
-// IsCoveredBy reports whether approvers who know the payout knownID could also see the payout id.
-func (s *State) IsCoveredBy(id, knownID ledger.PayoutID, log []Record) bool {
-	areApproved := s.Payouts[id].IsApproved() && s.Payouts[knownID].IsApproved()
-	return areApproved && s.getApprovalNumber(id, log) <= s.getApprovalNumber(knownID, log)
-}
-
-// FindRepeated returns the payouts that candidate repeats, latest first. log is the office log.
-func (s *State) FindRepeated(candidate *Payout, log []Record) (ids []ledger.PayoutID) {
-	numbers := make(map[ledger.PayoutID]uint64)
-	for _, id := range sortPayoutIDs(s.Payouts) {
-		if s.Payouts[id].IsRepeatedBy(candidate) {
-			ids, numbers[id] = append(ids, id), s.getApprovalNumber(id, log)
-		}
-	}
-	slices.SortStableFunc(ids, func(a, b ledger.PayoutID) int { return cmp.Compare(numbers[b], numbers[a]) })
-	return ids
-}
-
-// SplitCorrection returns two candidates: the rows of outputs that p lacks, and the rows of p. A correction repeats
-// the payouts that the first repeats and the second does not. The second is empty if the first has more rows: approvers
-// who acknowledged the repetition of a few rows have not acknowledged that of a whole file.
-func (p *Payout) SplitCorrection(outputs []ledger.Output) (added, current *Payout) {
-	isPresent := func(output ledger.Output) bool { return p.GetRow(output.Recipient).Amount == output.Amount }
-	added = NewCandidate("", slices.DeleteFunc(slices.Clone(outputs), isPresent))
-	if added.ApprovedCount > p.ApprovedCount {
-		return added, new(Payout)
-	}
-	return added, NewCandidate("", p.ListApproved())
-}
-
-// findNewRepeats returns the payouts that payout starts to repeat if it gets rows, latest first.
-func (s *State) findNewRepeats(payout, rows *Payout, log []Record) []ledger.PayoutID {
-	current := new(Payout)
-	if payout.IsApproved() {
-		rows, current = payout.SplitCorrection(rows.ListApproved())
-	}
-	isOldRepeat := func(id ledger.PayoutID) bool { return s.Payouts[id].IsRepeatedBy(current) }
-	return slices.DeleteFunc(s.FindRepeated(rows, log), isOldRepeat)
-}
-
-// isAcknowledged reports whether contents names the latest of repeatedIDs, which is a result of findNewRepeats, and its
-// approvers could see the present rows of the others. They saw KnownHeight, or else the named payout's first approval.
-func (s *State) isAcknowledged(repeatedIDs []ledger.PayoutID, contents *ledger.UnsignedTransaction, log []Record) bool {
-	knownID, knownHeight := contents.Revision.Repeats, contents.KnownHeight
-	if !slices.Contains(repeatedIDs, knownID) {
-		return len(repeatedIDs) == 0
-	}
-	if number := s.getApprovalNumber(knownID, log); knownHeight == 0 && number > 0 {
-		knownHeight = log[number-1].Height
-	}
-	isUnknown := func(id ledger.PayoutID) bool { return id != knownID && s.Payouts[id].revisionHeight > knownHeight }
-	return s.IsCoveredBy(repeatedIDs[0], knownID, log) && !slices.ContainsFunc(repeatedIDs, isUnknown)
-}
-
-// NewSupplyTransfer returns the effect of a confirmed issue or redemption of output.
-func NewSupplyTransfer(kind ledger.Kind, output ledger.Output) Transfer {
-	if kind == ledger.KindRedeem {
-		return Transfer{output.Recipient, -int64(output.Amount)}
-	}
-	return Transfer{output.Recipient, int64(output.Amount)}
-}
-
-// FindEqualRecord returns the latest record of log that has kind and transfer, or nil.
-func FindEqualRecord(log []Record, kind ledger.Kind, transfer Transfer) *Record {
-	for index := range slices.Backward(log) {
-		record := &log[index]
-		if record.Kind == kind && (Transfer{record.Account, record.Change}) == transfer {
-			return record
-		}
-	}
-	return nil
-}
-
-// MayFollow reports whether the block of r may have slot or a later one, given the latest saved block. r.Slot is only
-// a lower bound, which a halt makes far too low. The upper bound counts one slot for each later block.
-func (r *Record) MayFollow(slot, latestHeight, latestSlot uint64) bool {
-	if r.Height > latestHeight || r.Slot >= slot {
-		return true
-	}
-	return latestSlot >= slot && latestSlot-slot >= latestHeight-r.Height
-}
-
-// IsRepeatedBy reports whether r certainly rejects an equal transaction with knownHeight and repeatSlot, given the
-// latest block.
-func (r *Record) IsRepeatedBy(knownHeight, repeatSlot, latestHeight, latestSlot uint64) bool {
-	if knownHeight == 0 {
-		return r.Slot >= repeatSlot
-	}
-	return r.Height > knownHeight || repeatSlot != 0 && r.MayFollow(repeatSlot, latestHeight, latestSlot)
-}
-
-// IsUnacknowledged reports whether the record of an equal issue or redemption rejects contents.
-func (e *Editor) IsUnacknowledged(record *Record, contents *ledger.UnsignedTransaction) bool {
-	switch {
-	case e.protocol.Format == chain.Format3:
-		// A proposal of an earlier format has no RepeatSlot, and was signed before every record that has a transfer.
-		return record.MayFollow(contents.RepeatSlot, e.height-1, e.GetParentSlot())
-	case contents.KnownHeight != 0:
-		return record.IsRepeatedBy(contents.KnownHeight, contents.RepeatSlot, e.height-1, e.GetParentSlot())
-	}
-	// A proposal of format 3 keeps the result that it had before the restart block, which repeats its parent's slot.
-	return record.Height >= e.protocol.FormatHeight || record.MayFollow(contents.RepeatSlot, e.protocol.FormatHeight-2, e.next.upgradeSlot)
-}
-
-// GetParentSlot returns the slot of the previous block.
-func (e *Editor) GetParentSlot() uint64 { return e.next.recentSlots[0] }

@@ -56,6 +56,15 @@ func (p *Payout) acceptsBoundBase(contents *ledger.UnsignedTransaction, format c
 		(p.hasUsableDigest(format) && base == BindSource(p.revisionDigest, source) || base == BindSource(p.GetApprovalDigest(), source))
 }
 
+// HasUnknownRevision reports whether approvers who signed knownHeight, or without one baseSalt, did not see the latest
+// revision of format 4. The base alone does not show a revision that a later one has undone.
+func (p *Payout) HasUnknownRevision(knownHeight uint64, baseSalt [8]byte) bool {
+	if knownHeight != 0 {
+		return p.revisionHeight > knownHeight
+	}
+	return p.revisionHeight != 0 && p.revisionSalt != baseSalt
+}
+
 func (p *Payout) hasUsableDigest(format chain.Format) bool {
 	return p.isRevised() && (format < chain.Format4 || p.revisionHeight != 0)
 }
@@ -87,7 +96,8 @@ func (p *Payout) collectRevision(
 	contents *ledger.UnsignedTransaction, accountCount uint32, format chain.Format,
 ) ([]ledger.Outcome, *Payout) {
 	pending, revision := p.takeDraft(contents), contents.Revision
-	if !p.acceptsBase(revision.Base, format) && !p.acceptsBoundBase(contents, format) && !p.isRepeatedInFormat2(contents, format) {
+	hasBase := p.acceptsBase(revision.Base, format) || p.acceptsBoundBase(contents, format) || p.isRepeatedInFormat2(contents, format)
+	if !hasBase || contents.Kind == ledger.KindFundPayout && p.HasUnknownRevision(contents.KnownHeight, revision.BaseSalt) {
 		return contents.RepeatOutcome(ledger.OutcomeApprovalChanged), nil
 	}
 	outcomes := pending.rows.approveRows(contents.Outputs, accountCount)
@@ -144,13 +154,16 @@ func sortPayers(payers []uint32) []uint32 {
 
 // replaceApproval gives p the payers of contents, and rows from collectRevision.
 func (e *Editor) replaceApproval(p, rows *Payout, contents *ledger.UnsignedTransaction) {
+	if e.protocol.Format >= chain.Format4 && p.IsApproved() {
+		p.rowHeights = p.listRowHeights(rows, e.height)
+	}
 	p.pages, p.ApprovedCount, p.ApprovedTotal = rows.pages, rows.ApprovedCount, rows.ApprovedTotal
 	earlierPayers := slices.Sorted(slices.Values(slices.Concat(p.removedPayers, p.Payers)))
 	p.Payers = sortPayers(contents.Payers)
 	p.removedPayers = slices.DeleteFunc(earlierPayers, p.hasPayer)
 	p.revisionDigest, p.approvalDigest = rows.revisionDigest, chain.Hash{}
 	if e.protocol.Format >= chain.Format4 {
-		if p.revisionHeight = e.height; !p.isRevised() {
+		if p.revisionHeight, p.revisionSalt = e.height, contents.Salt; !p.isRevised() {
 			p.revisionDigest = ComputeApprovalDigest(p.Payers, p.ListApproved())
 		}
 	}

@@ -10,15 +10,15 @@ import (
 
 // This file holds the rules by which an approved payout is paid, reversed and closed.
 
-// Limits on the closed payouts that keep their rows. The first bounds the time of FindRepeated, and the second the
+// Limits on the closed payouts that keep their rows. The first bounds the time of FindRepeats, and the second the
 // memory to 38 MB, which holds two payouts to every account.
 const (
 	maxRetainedPayouts = 256
 	maxRetainedPages   = 2 * ledger.MaxAccounts / payoutPageSize
 )
 
-// maxSampledRows is the number of paid rows by which a payout is recognised after its rows are deleted.
-const maxSampledRows = 32
+// maxKeptRows bounds the paid rows that remain of the other closed payouts, to 34 MB.
+const maxKeptRows = ledger.MaxAccounts
 
 // CheckPayoutRow returns OutcomeConfirmed if payer may pay output under the payout with id now.
 func (e *Editor) CheckPayoutRow(id ledger.PayoutID, payer uint32, output ledger.Output) ledger.Outcome {
@@ -60,8 +60,8 @@ func (e *Editor) MarkPaid(id ledger.PayoutID, output ledger.Output) {
 }
 
 // ClosePayout executes KindClosePayout, and returns the payout's balance to its source. Format 1 also closes a payout
-// that does not exist.
-func (e *Editor) ClosePayout(id ledger.PayoutID) (ledger.Outcome, Transfer) {
+// that does not exist. log is the office log of the earlier blocks.
+func (e *Editor) ClosePayout(id ledger.PayoutID, log []Record) (ledger.Outcome, Transfer) {
 	switch payout := e.next.Payouts[id]; {
 	case e.isFormat1():
 	case payout == nil:
@@ -77,13 +77,13 @@ func (e *Editor) ClosePayout(id ledger.PayoutID) (ledger.Outcome, Transfer) {
 		payout.deleteRows()
 	} else if len(payout.pages) > 0 {
 		payout.closeNumber = uint64(e.next.OfficeLog.count) + 1
-		e.evictClosedRows()
+		e.evictClosedRows(log)
 	}
 	return ledger.OutcomeConfirmed, refund
 }
 
 // evictClosedRows deletes the rows of the payouts that were closed first, until the others are within the limits.
-func (e *Editor) evictClosedRows() {
+func (e *Editor) evictClosedRows(log []Record) {
 	var ids []ledger.PayoutID
 	payouts, pageCount := e.next.Payouts, 0
 	for id, payout := range payouts {
@@ -98,29 +98,41 @@ func (e *Editor) evictClosedRows() {
 		oldest := e.editPayout(ids[0])
 		pageCount -= len(oldest.pages)
 		if e.protocol.Format >= chain.Format4 {
-			oldest.sampledRows = oldest.samplePaidRows()
+			e.keepPaidRows(ids[0], log)
 		}
 		oldest.deleteRows()
 	}
 }
 
-// samplePaidRows returns up to maxSampledRows evenly spaced rows that are paid and not reversed.
-func (p *Payout) samplePaidRows() (sample []ledger.Output) {
-	var index uint64
-	for recipient, row := range p.ListRows() {
-		if !row.Paid || row.Reversed {
-			continue
-		}
-		if len(sample) < maxSampledRows && index*maxSampledRows >= uint64(len(sample))*p.PaidCount {
-			sample = append(sample, ledger.Output{Recipient: recipient, Amount: row.Amount})
-		}
-		index++
+// keepPaidRows stores the paid rows of the payout with evictedID, which is editable and about to lose its pages. The payouts that it
+// covers lose their equal kept rows, since an approval that repeats such a row must cover it anyway. The earliest
+// payouts then lose all theirs, until at most maxKeptRows remain.
+func (e *Editor) keepPaidRows(evictedID ledger.PayoutID, log []Record) {
+	evicted, covered := e.next.Payouts[evictedID], e.next.newCoverage(log)
+	covered.addNamed(evictedID, 0)
+	isKeptAgain := func(row ledger.Output) bool {
+		return evicted.GetRow(row.Recipient) == PayoutRow{Amount: row.Amount, Paid: true}
 	}
-	return sample
+	for id := range covered.heights {
+		if rows := e.next.Payouts[id].keptRows; slices.ContainsFunc(rows, isKeptAgain) {
+			// The second copy releases the capacity of the first.
+			e.editPayout(id).keptRows = append([]ledger.Output(nil), slices.DeleteFunc(slices.Clone(rows), isKeptAgain)...)
+		}
+	}
+	evicted.keptRows = slices.DeleteFunc(evicted.ListApproved(), func(row ledger.Output) bool { return !isKeptAgain(row) })
+	evicted.keptRows = append([]ledger.Output(nil), evicted.keptRows...)
+	ids, rowCount := sortPayoutIDs(e.next.Payouts), 0
+	slices.SortStableFunc(ids, func(a, b ledger.PayoutID) int { return cmp.Compare(covered.numbers[b], covered.numbers[a]) })
+	for _, id := range ids {
+		count := len(e.next.Payouts[id].keptRows)
+		if rowCount += count; count > 0 && rowCount > maxKeptRows {
+			e.editPayout(id).keptRows = nil
+		}
+	}
 }
 
 func (p *Payout) deleteRows() {
-	p.pages, p.rowSources, p.removedPayers, p.closeNumber = nil, nil, nil, 0
+	p.pages, p.rowSources, p.rowHeights, p.removedPayers, p.closeNumber = nil, nil, nil, nil, 0
 }
 
 // CheckReversal returns OutcomeConfirmed if the payout with id has paid exactly row, and has not reversed it.

@@ -45,8 +45,9 @@ type State struct {
 	Root chain.Hash
 
 	// retiredKeys holds the replaced account keys, and a digest of each revoked role with its key.
-	retiredKeys HashList
-	rolesEpoch  uint32 // of the last adopted chain.Protocol.Roles
+	retiredKeys  HashList
+	restoredKeys []restoredKey // from format 4
+	rolesEpoch   uint32        // of the last adopted chain.Protocol.Roles
 	// recentSlots holds Header.Slot of the last blocks, newest first.
 	recentSlots [5]uint64
 	slotPeaks   []slotPeak // from format 4, oldest first
@@ -77,7 +78,7 @@ func (s *State) appendPayoutDigests(buffer []byte) []byte {
 func (s *State) appendCounters(buffer []byte, format chain.Format) []byte {
 	buffer = appendUvarints(appendUvarints(buffer, uint64(s.rolesEpoch), s.defaultExpirySlot), s.recentSlots[:]...)
 	if format >= chain.Format4 {
-		return wire.AppendList(appendUvarints(buffer, s.upgradeSlot), s.slotPeaks)
+		return wire.AppendList(wire.AppendList(appendUvarints(buffer, s.upgradeSlot), s.slotPeaks), s.restoredKeys)
 	}
 	return buffer
 }
@@ -160,7 +161,7 @@ func (s *State) ReadFrom(reader *wire.Reader, format chain.Format) {
 		s.recentSlots[index] = reader.Uvarint()
 	}
 	if format >= chain.Format4 {
-		s.upgradeSlot, s.slotPeaks = reader.Uvarint(), readSlotPeaks(reader)
+		s.upgradeSlot, s.slotPeaks, s.restoredKeys = reader.Uvarint(), readSlotPeaks(reader), readRestoredKeys(reader)
 	}
 	s.Roles, s.Frozen = ledger.ReadRoleTable(reader), codec.ReadAccountNumbers(reader, ledger.MaxAccounts)
 	for range codec.ReadCount(reader, math.MaxInt, 32) {

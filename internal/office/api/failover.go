@@ -129,7 +129,7 @@ func (c *Client) recordDuration(duration time.Duration) {
 // combineFailures takes one failure per validator. The result matches a validator's claim only if all make it.
 func combineFailures(failures []error) error {
 	var refusal refusalError
-	var refusalCount, noRoleCount, noAccountCount int
+	var refusalCount, noRoleCount, noAccountCount, oldFormatCount int
 	for _, err := range failures {
 		switch {
 		case errors.As(err, &refusal):
@@ -138,6 +138,8 @@ func combineFailures(failures []error) error {
 			noRoleCount++
 		case errors.Is(err, ErrNoAccount):
 			noAccountCount++
+		case errors.Is(err, ErrOldFormat):
+			oldFormatCount++
 		}
 	}
 	switch len(failures) {
@@ -145,6 +147,8 @@ func combineFailures(failures []error) error {
 		return refusal
 	case noRoleCount:
 		return ErrNoRole
+	case oldFormatCount:
+		return failures[0]
 	case noAccountCount:
 		return fmt.Errorf("%w: %w", ErrUnavailable, ErrNoAccount)
 	}

@@ -49,10 +49,8 @@ var (
 	// A registrar knows who holds each account, and so must not learn amounts.
 	payoutMethod = method[ledger.PayoutID, provenResponse[payoutOpening]]{"/v2/payout", ledger.RoleApprover | ledger.RoleAuditor | ledger.RolePayer}
 
-	repeatedPayoutsMethod   = method[[]byte, []ledger.PayoutID]{"/v3/repeated-payouts", payoutMethod.roles}
-	payoutCoveredMethod     = method[coverageRequest, bool]{"/v3/payout-covered", payoutMethod.roles}
-	overlappingPayoutMethod = method[[]byte, *ledger.PayoutID]{"/v3/overlapping-payout", payoutMethod.roles}
-	equalRecordMethod       = method[equalRecordRequest, []chain.Hash]{"/v3/equal-record", ledger.RoleApprover}
+	repeatsMethod     = method[repeatsRequest, []system.Repeat]{"/v4/repeats", payoutMethod.roles}
+	equalRecordMethod = method[equalRecordRequest, []chain.Hash]{"/v3/equal-record", ledger.RoleApprover}
 )
 
 type proofRequest struct {

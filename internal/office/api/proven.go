@@ -14,6 +14,9 @@ import (
 	"github.com/bilvana/mixledger/internal/ledger/system"
 )
 
+// ErrOldFormat reports that a validator's latest block has an earlier format than this version writes.
+var ErrOldFormat = errors.New("the validator is behind, or the network awaits its upgrade; until then use the version that the validators run")
+
 // maxKeyProofAge is the age of the oldest block from which FindAccounts accepts a key, in block intervals. A
 // validator could otherwise prove from an old block that a replaced key still has its account.
 const maxKeyProofAge = 30
@@ -51,10 +54,9 @@ func (c *Client) verifyAnchor(ctx context.Context, anchor stateAnchor) (block Ce
 	if err := errors.Join(proofError, extensionError, commitmentError); err != nil {
 		return block, err
 	}
-	// Earlier formats have slots that are one proposer's claim, and state that no root covers.
-	if format := c.rosters.Load().Roster.GetFormat(anchor.Height); format < chain.Format3 {
-		return block, fmt.Errorf("block %d has format %d: the validator is behind, or the network awaits its upgrade",
-			anchor.Height, format)
+	// A validator of an earlier format can neither decode this version's instructions nor encode its state.
+	if format := c.rosters.Load().Roster.GetFormat(anchor.Height); format < chain.CurrentFormat {
+		return block, fmt.Errorf("block %d has format %d, expected %d: %w", anchor.Height, format, chain.CurrentFormat, ErrOldFormat)
 	}
 	block.Height, block.Time = anchor.Height, c.Genesis.GetSlotStart(block.proof.Header.Slot).UTC()
 	if err := ledger.VerifySystemCommitment(block.proof.Header, block.extension, block.commitment); err != nil || block.Height == 1 {

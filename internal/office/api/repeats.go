@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/system"
@@ -21,37 +22,24 @@ type equalRecordRequest struct {
 	Output ledger.Output `json:"output"`
 }
 
-type coverageRequest struct {
-	Repeated ledger.PayoutID `json:"repeated"`
-	Known    ledger.PayoutID `json:"known"`
+type repeatsRequest struct {
+	Payout    ledger.PayoutID `json:"payout"`
+	Candidate []byte          `json:"candidate"`
+	// Repeats holds an encoded list of IDs.
+	Repeats     []byte `json:"repeats"`
+	KnownHeight uint64 `json:"known_height"`
 }
 
-func (c call) isPayoutCovered(request coverageRequest) (bool, error) {
-	view := c.state.GetSystem()
-	return view.IsCoveredBy(request.Repeated, request.Known, view.Records), nil
-}
-
-func (c call) findRepeatedPayouts(encoded []byte) ([]ledger.PayoutID, error) {
-	candidate, err := system.DecodeCandidate(encoded)
-	if err != nil {
+func (c call) findRepeats(request repeatsRequest) ([]system.Repeat, error) {
+	ids, listError := wire.Decode(request.Repeats, func(reader *wire.Reader) []ledger.PayoutID {
+		return wire.ReadList(reader, ledger.MaxRepeats, ledger.ReadPayoutID)
+	})
+	candidate, err := system.DecodeCandidate(request.Candidate)
+	if err = errors.Join(listError, err); err != nil {
 		return nil, fmt.Errorf("%w: %w", errInvalid, err)
 	}
 	view := c.state.GetSystem()
-	return view.FindRepeated(candidate, view.Records), nil
-}
-
-func (c call) findOverlappingPayout(encoded []byte) (latestID *ledger.PayoutID, _ error) {
-	candidate, err := system.DecodeCandidate(encoded)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", errInvalid, err)
-	}
-	var latestNumber uint64
-	for id, payout := range c.state.GetSystem().Payouts {
-		if payout.ApprovalNumber > latestNumber && payout.CountOverlap(candidate) > 0 {
-			latestID, latestNumber = &id, payout.ApprovalNumber
-		}
-	}
-	return latestID, nil
+	return view.FindRepeats(request.Payout, candidate, system.Acknowledgement{Repeats: ids, KnownHeight: request.KnownHeight}, view.Records), nil
 }
 
 func (c call) findEqualRecord(request equalRecordRequest) ([]chain.Hash, error) {
@@ -62,31 +50,10 @@ func (c call) findEqualRecord(request equalRecordRequest) ([]chain.Hash, error) 
 	return nil, nil
 }
 
-// FindRepeatedPayouts returns the IDs of the payouts that candidate repeats, latest first. GetPayout proves each.
-func (c *Client) FindRepeatedPayouts(ctx context.Context, candidate *system.Payout) ([]ledger.PayoutID, error) {
-	return callMethod(ctx, c, repeatedPayoutsMethod, candidate.Encode(), nil)
-}
-
-// FindOverlappingPayouts returns each validator's latest funded payout that also pays a row of candidate. It may
-// return them with ErrIncomplete.
-func (c *Client) FindOverlappingPayouts(ctx context.Context, candidate *system.Payout) (ids []ledger.PayoutID, _ error) {
-	encoded := candidate.Encode()
-	err := c.AskEachValidator(func() (bool, error) {
-		if _, err := c.GetHeader(ctx, 0); err != nil { // As in FindEqualRecord.
-			return false, err
-		}
-		id, err := callMethod(ctx, c, overlappingPayoutMethod, encoded, nil)
-		if err == nil && id != nil && !slices.Contains(ids, *id) {
-			ids = append(ids, *id)
-		}
-		return false, err
-	})
-	return ids, err
-}
-
-// IsPayoutCovered reports whether an approval that names the payout knownID may repeat the payout id.
-func (c *Client) IsPayoutCovered(ctx context.Context, id, knownID ledger.PayoutID) (bool, error) {
-	return callMethod(ctx, c, payoutCoveredMethod, coverageRequest{id, knownID}, nil)
+// FindRepeats returns the payouts that an approval of the payout with id, which has the name and rows of candidate,
+// repeats, latest first. GetPayout proves each.
+func (c *Client) FindRepeats(ctx context.Context, id ledger.PayoutID, candidate *system.Payout, signed system.Acknowledgement) ([]system.Repeat, error) {
+	return callMethod(ctx, c, repeatsMethod, repeatsRequest{id, candidate.EncodeCandidate(), wire.AppendList(nil, signed.Repeats), signed.KnownHeight}, nil)
 }
 
 // FindEqualRecord returns the proven record of the latest issue or redemption of output, or nil. It may return

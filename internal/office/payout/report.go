@@ -20,7 +20,8 @@ const (
 	StatusAlreadyPaid Status = "already paid" // before this run
 	StatusRejected    Status = "rejected"     // by the ledger; no money moved
 	StatusUnconfirmed Status = "unconfirmed"  // no proof yet; it may be paid
-	StatusUnpaid      Status = "unpaid"       // as of the report
+	StatusPayable     Status = "payable"      // unpaid as of the report, but a delayed transaction can still pay it
+	StatusUnpaid      Status = "unpaid"       // for ever, since the payout is closed
 	StatusMismatch    Status = "mismatch"     // the file differs from the ledger
 	StatusReversed    Status = "reversed"     // paid, and taken back by two approvers
 	StatusPaidOutside Status = "paid outside" // by a payment that did not name the payout
@@ -107,7 +108,7 @@ func (r Report) ListSubtotals() []Subtotal {
 		totals[outcome.Status] += r.Rows[index].Amount
 	}
 	var subtotals []Subtotal
-	for _, status := range []Status{StatusPaid, StatusAlreadyPaid, StatusRejected, StatusUnconfirmed, StatusUnpaid, StatusMismatch, StatusReversed, StatusPaidOutside} {
+	for _, status := range []Status{StatusPaid, StatusAlreadyPaid, StatusRejected, StatusUnconfirmed, StatusPayable, StatusUnpaid, StatusMismatch, StatusReversed, StatusPaidOutside} {
 		if counts[status] > 0 {
 			subtotals = append(subtotals, Subtotal{status, counts[status], r.Currency.Format(totals[status])})
 		}

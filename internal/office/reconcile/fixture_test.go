@@ -34,7 +34,7 @@ func TestReleasedPayoutsAndProposalsOpen(t *testing.T) {
 			account, accountError := a.BuildAccountTable(1, period)
 			report, reportError := a.BuildPayoutReport("open", new(payout.List), period.LastHeight)
 			requireNoError(t, errors.Join(supplyError, accountError, reportError, account.Write(&text), report.WriteCSV(&text)))
-			requireOnce(t, text.String(), ",payout,"+source+",#3,50.00,confirmed,", "\n,#3,50.00,,paid,", "\n,#2,20.00,,unpaid,")
+			requireOnce(t, text.String(), ",payout,"+source+",#3,50.00,confirmed,", "\n,#3,50.00,,paid,", "\n,#2,20.00,,payable,")
 
 			protocol, id := &chain.Protocol{Format: chain.Format3}, payout.DeriveID("open")
 			editor, paid := a.Last.State.GetSystem().NewEditor(protocol, 1, 0), ledger.Output{Recipient: 3, Amount: 5000}

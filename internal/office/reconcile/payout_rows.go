@@ -117,6 +117,16 @@ func (a *Archive) replayPayout(id ledger.PayoutID, history *payoutHistory, lastH
 	return r, err
 }
 
+// isClosed reports whether the payout with id is known to be closed after the block at height. A record of format 1
+// does not say whether it is that closure.
+func (a *Archive) isClosed(id ledger.PayoutID, height uint64) bool {
+	view := a.Last.State.GetSystem()
+	return view.Payouts[id].Closed && !slices.ContainsFunc(view.Records, func(record system.Record) bool {
+		isClosure := record.Kind == ledger.KindClosePayout && record.Payout == id && len(record.Outcomes) == 0
+		return record.Height > height && (isClosure || !record.HasOutcomes())
+	})
+}
+
 // BuildPayoutReport joins a payout file with the payout's state after the block at lastHeight. Approved recipients that
 // the file lacks, earlier reversals, and payments outside the payout follow the file's rows, so the report covers all
 // the money that moved.
@@ -132,10 +142,13 @@ func (a *Archive) BuildPayoutReport(name string, list *payout.List, lastHeight u
 		return payout.Report{}, err
 	}
 	report := payout.Report{Currency: a.Currency, Name: cmp.Or(history.name, name), Rows: slices.Clone(list.Rows), HasExecutionColumns: true}
-	record, unpaid := replay.editor.GetPayout(id), payout.Outcome{Status: payout.StatusUnpaid, Approvers: history.findApprovers(lastHeight)}
+	record, unpaid := replay.editor.GetPayout(id), payout.Outcome{Status: payout.StatusPayable, Approvers: history.findApprovers(lastHeight)}
 	last, err := a.readBlock(lastHeight)
 	if err != nil {
 		return payout.Report{}, err
+	}
+	if a.isClosed(id, lastHeight) {
+		unpaid.Status = payout.StatusUnpaid
 	}
 	unpaid.Reason = fmt.Sprintf("as of block %d (%s)", lastHeight, last.time.Format(time.RFC3339))
 	getOutcome := func(output ledger.Output) payout.Outcome {

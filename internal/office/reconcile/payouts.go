@@ -47,6 +47,7 @@ type payoutHistory struct {
 var wholeRejections = []ledger.Outcome{
 	ledger.OutcomeExpired, ledger.OutcomePayoutClosed, ledger.OutcomeApprovalChanged,
 	ledger.OutcomeInsufficientFunds, ledger.OutcomeRepeatsEarlier, ledger.OutcomeUnknownBlock,
+	ledger.OutcomeRevokedPayer, ledger.OutcomeRolesChanged,
 }
 
 func (h *payoutHistory) addTransaction(executed transaction) {

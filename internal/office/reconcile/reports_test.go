@@ -74,7 +74,7 @@ func TestReports(t *testing.T) {
 			"\n2,6,XTS,60050.00,0.00,0.70,60049.30\n",
 			"\n2,#1,1.00,'=A1,paid,,4,#0,*,week,"+approvers,
 			"\n3,#2,2.00,,rejected,"+ledger.OutcomeRecipientFrozen.String(),
-			"\n4,#3,9.99,,mismatch,the approved amount is 3.00", "\n,#3,3.00,,paid,", "\n,#4,4.00,,unpaid,",
+			"\n4,#3,9.99,,mismatch,the approved amount is 3.00", "\n,#3,3.00,,paid,", "\n,#4,4.00,,payable,",
 			",payout,#0,#1,1.00,confirmed,,*,10001.00,id *,"+approvers, ",redeem,#1,,0.70,confirmed,,*,10000.30,,"+approvers,
 			"\n#0,10046.00,XTS\n#1,10000.30,XTS\n", ",open,2,*,4,10.00,2,4.00,0,0.00,#0,"+approvers,
 		)
@@ -86,7 +86,7 @@ func TestDatesSelectBlocks(t *testing.T) {
 		network, path, _ := buildChain(t)
 		getStart := network.Genesis.GetSlotStart
 		text, _ := writeReports(t, network.Genesis, path, Bounds{Start: getStart(2).Add(-time.Second), End: getStart(4)}, sampleList)
-		requireOnce(t, text, "\n2,3,XTS,60050.00,0.00,0.00,60050.00\n", "\n#0,10050.00,XTS\n#1,10000.00,XTS\n", "\n2,#1,1.00,'=A1,unpaid,", "payer\n\ufeffaccount,balance")
+		requireOnce(t, text, "\n2,3,XTS,60050.00,0.00,0.00,60050.00\n", "\n#0,10050.00,XTS\n#1,10000.00,XTS\n", "\n2,#1,1.00,'=A1,payable,", "payer\n\ufeffaccount,balance")
 		text, _ = writeReports(t, network.Genesis, path, Bounds{Start: getStart(5)}, sampleList)
 		if requireOnce(t, text, "payer\n6,*,redeem,#1,,0.70,confirmed,,*,10000.30,"); strings.Contains(text, ",open,") {
 			t.Errorf("a payout from before the period is listed:\n%s", text)
@@ -135,7 +135,7 @@ func TestReportsFollowCorrectionsReversalsAndPaymentsOutsideThePayout(t *testing
 			",reverse-payout,#1,#0,1.00,confirmed,,*,9999.30,Week,"+approvers, ",payment,#5,#1,0.10,confirmed,,*,9999.50,,,\n",
 			"\nWeek,*,closed,2,*,2,3.10,2,3.10,1,1.00,#5,",
 		)
-		if strings.Contains(text, ",unpaid,") {
+		if strings.Contains(text, ",unpaid,") || strings.Contains(text, ",payable,") {
 			t.Errorf("a withdrawn row is listed:\n%s", text)
 		}
 	})

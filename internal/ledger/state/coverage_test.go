@@ -1,0 +1,133 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger"
+)
+
+// approvalStep is an approval by the payer 0, and whether it must take effect.
+type approvalStep struct {
+	name, repeats string
+	rows          []ledger.Output
+	isAccepted    bool
+}
+
+func (f *fixture) requireSteps(isOffline bool, steps ...approvalStep) {
+	f.t.Helper()
+	for _, step := range steps {
+		expected := ledger.OutcomeRepeatsEarlier
+		if step.isAccepted {
+			expected = ledger.OutcomeConfirmed
+		}
+		f.requireApproval(approval{name: step.name, repeats: step.repeats, payers: []uint32{0}, rows: step.rows, isOffline: isOffline}, expected)
+	}
+}
+
+func TestApprovalMustCoverEveryPayoutWithAnEqualRow(t *testing.T) {
+	week := buildRows(1, 5, 2, 5, 3, 5, 4, 5)
+	for name, steps := range map[string][]approvalStep{
+		"half of a file": {{"final", "", buildRows(1, 5, 5, 6), false}, {"final", "week", buildRows(1, 5, 5, 6), true}},
+		"two payouts": {
+			{"east", "", buildRows(5, 5, 6, 5), true},
+			{"south", "east", buildRows(4, 5, 5, 5, 6, 5), false},
+			{"south", "week", buildRows(4, 5, 5, 5, 6, 5), false},
+			{"south", "week,east", buildRows(4, 5, 5, 5, 6, 5), true},
+			{"next", "south", buildRows(1, 5, 6, 5), true},
+		},
+		"household that was absent for a week": {
+			{"second", "week", week[1:], true}, {"third", "week", week, false}, {"third", "second", week, true}, {"again", "second", week[:1], false},
+		},
+		"correction after an acknowledged row": {
+			{"south", "week", buildRows(4, 5, 5, 5, 6, 5), true},
+			{"south", "", buildRows(3, 5, 4, 5, 5, 5, 6, 5), false},
+			{"south", "south", buildRows(3, 5, 4, 5, 5, 5, 6, 5), false},
+			{"south", "", buildRows(3, 6, 4, 5, 5, 5, 6, 5), false},
+			{"south", "", buildRows(4, 6, 5, 5, 7, 5), true},
+			{"south", "", buildRows(4, 5, 5, 5, 7, 5), false},
+			{"south", "week", week, true},
+		},
+		"correction gives no later approval a cover": {
+			{"south", "", buildRows(5, 5), true}, {"south", "week", week, true},
+			{"next", "week", week, false}, {"next", "south", week, false}, {"next", "south,week", week, true},
+		},
+		"withdrawn row": {{"week", "", week[1:], true}, {"south", "", week[:1], true}, {"week", "", week, false}},
+		"name that is approved later": {
+			{"early", "late", buildRows(5, 5), true}, {"late", "week", week, true}, {"next", "early", week, false},
+		},
+	} {
+		for _, isOffline := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " ", isOffline), func(t *testing.T) {
+				f := newFixture(t, 9, 1000)
+				f.requireSteps(isOffline, approvalStep{"week", "", week, true})
+				f.requireSteps(isOffline, steps...)
+			})
+		}
+	}
+}
+
+func TestHalfOfAPaidFileIsNotApprovedAgainUnderANewName(t *testing.T) {
+	f := newFixture(t, 4, 100)
+	f.requireSteps(false, approvalStep{"week", "", buildRows(1, 5, 2, 6), true})
+	f.requireOutcomes(f.signRelease("week", 0, 1, 5, 2, 6), ledger.OutcomeConfirmed, ledger.OutcomeConfirmed)
+	f.requireSteps(true, approvalStep{"final", "", buildRows(1, 5, 3, 6), false})
+	f.requireOutcomes(f.signRelease("final", 0, 1, 5), ledger.OutcomeUnknownPayout)
+}
+
+// The named payout is corrected while the approval waits. Only a row that both then pay rejects it.
+func TestApprovalCoversNoRowThatItsNamedPayoutGainedLater(t *testing.T) {
+	for added, isAccepted := range map[uint64]bool{2: false, 3: true} {
+		f := newFixture(t, 4, 100)
+		f.requireSteps(false, approvalStep{"week", "", buildRows(1, 5), true})
+		delayed := f.signApproval(approval{name: "next", repeats: "week", payers: []uint32{0}, rows: buildRows(1, 5, 2, 5)})
+		f.requireSteps(false, approvalStep{"week", "", buildRows(1, 5, added, 5), true}, approvalStep{"week", "", buildRows(1, 5, added, 5), true})
+		if f.commitBlock(delayed...); f.getPayout("next").IsApproved() != isAccepted {
+			t.Errorf("after a correction for account %d the approval took effect: %t", added, !isAccepted)
+		}
+	}
+}
+
+func TestPayoutOfFormat3CoversTheEarlierOnes(t *testing.T) {
+	f, rows := newFormatFixture(t, chain.Format3, 4, 100), buildRows(1, 5, 2, 5)
+	f.requireSteps(false, approvalStep{"first", "", rows, true}, approvalStep{"second", "first", rows, true}, approvalStep{"other", "", buildRows(3, 5), true})
+	f.setParent(1000, chain.Protocol{})
+	f.requireSteps(true,
+		approvalStep{"third", "first", rows, false}, approvalStep{"third", "second", buildRows(1, 5, 2, 5, 3, 5), false},
+		approvalStep{"third", "second", rows, true}, approvalStep{"fourth", "third", rows, true})
+}
+
+// close256Payouts makes the ledger delete the pages of every payout that is closed now.
+func (f *fixture) close256Payouts() {
+	for index := range 256 {
+		name := fmt.Sprint("other ", index)
+		f.commitBlock(f.signApproval(approval{name: name, payers: []uint32{0}, rows: buildRows(0, 1)})...)
+		f.requireOutcomes(f.signClosure(name), ledger.OutcomeConfirmed)
+	}
+}
+
+func TestEveryPaidRowIsRecognisedAfter256Closures(t *testing.T) {
+	f := newFixture(t, 52, 1000)
+	var rows []ledger.Output
+	for recipient := range uint32(51) {
+		rows = append(rows, ledger.Output{Recipient: recipient + 1, Amount: 5})
+	}
+	paid, unpaid := rows[:50], rows[50:]
+	for _, step := range []approvalStep{{"first", "", rows, true}, {"second", "first", rows[1:], true}} {
+		f.requireSteps(false, step)
+		f.commitBlock(f.signNext(ledger.UnsignedTransaction{Kind: ledger.KindPayout, Payout: ledger.DerivePayoutID(step.name), Outputs: paid}))
+		f.requireOutcomes(f.signClosure(step.name), ledger.OutcomeConfirmed)
+	}
+	f.close256Payouts()
+	first, second := f.getPayout("first"), f.getPayout("second")
+	if len(slices.Concat(first.ListApproved(), second.ListApproved())) > 0 || len(first.Encode()) > len(second.Encode())-2*(len(paid)-10) {
+		t.Fatal("a payout still has its pages, or both keep the rows that they share")
+	}
+	for index := range paid {
+		f.requireSteps(false, approvalStep{"final", "", paid[index : index+1], false})
+	}
+	f.requireSteps(false, approvalStep{"final", "", rows[20:], false}, approvalStep{"final", "first", paid, false},
+		approvalStep{"remainder", "", unpaid, true}, approvalStep{"third", "second", paid, true})
+}

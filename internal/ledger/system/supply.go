@@ -1,0 +1,63 @@
+package system
+
+import (
+	"slices"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger"
+)
+
+// This file holds the rules by which an issue or a redemption repeats an earlier one.
+
+// NewSupplyTransfer returns the effect of a confirmed issue or redemption of output.
+func NewSupplyTransfer(kind ledger.Kind, output ledger.Output) Transfer {
+	if kind == ledger.KindRedeem {
+		return Transfer{output.Recipient, -int64(output.Amount)}
+	}
+	return Transfer{output.Recipient, int64(output.Amount)}
+}
+
+// FindEqualRecord returns the latest record of log that has kind and transfer, or nil.
+func FindEqualRecord(log []Record, kind ledger.Kind, transfer Transfer) *Record {
+	for index := range slices.Backward(log) {
+		record := &log[index]
+		if record.Kind == kind && (Transfer{record.Account, record.Change}) == transfer {
+			return record
+		}
+	}
+	return nil
+}
+
+// MayFollow reports whether the block of r may have slot or a later one, given the latest saved block. r.Slot is only
+// a lower bound, which a halt makes far too low. The upper bound counts one slot for each later block.
+func (r *Record) MayFollow(slot, latestHeight, latestSlot uint64) bool {
+	if r.Height > latestHeight || r.Slot >= slot {
+		return true
+	}
+	return latestSlot >= slot && latestSlot-slot >= latestHeight-r.Height
+}
+
+// IsRepeatedBy reports whether r certainly rejects an equal transaction with knownHeight and repeatSlot, given the
+// latest block.
+func (r *Record) IsRepeatedBy(knownHeight, repeatSlot, latestHeight, latestSlot uint64) bool {
+	if knownHeight == 0 {
+		return r.Slot >= repeatSlot
+	}
+	return r.Height > knownHeight || repeatSlot != 0 && r.MayFollow(repeatSlot, latestHeight, latestSlot)
+}
+
+// IsUnacknowledged reports whether the record of an equal issue or redemption rejects contents.
+func (e *Editor) IsUnacknowledged(record *Record, contents *ledger.UnsignedTransaction) bool {
+	switch {
+	case e.protocol.Format == chain.Format3:
+		// A proposal of an earlier format has no RepeatSlot, and was signed before every record that has a transfer.
+		return record.MayFollow(contents.RepeatSlot, e.height-1, e.GetParentSlot())
+	case contents.KnownHeight != 0:
+		return record.IsRepeatedBy(contents.KnownHeight, contents.RepeatSlot, e.height-1, e.GetParentSlot())
+	}
+	// A proposal of format 3 keeps the result that it had before the restart block, which repeats its parent's slot.
+	return record.Height >= e.protocol.FormatHeight || record.MayFollow(contents.RepeatSlot, e.protocol.FormatHeight-2, e.next.upgradeSlot)
+}
+
+// GetParentSlot returns the slot of the previous block.
+func (e *Editor) GetParentSlot() uint64 { return e.next.recentSlots[0] }

@@ -1,0 +1,167 @@
+package office
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/system"
+	"github.com/bilvana/mixledger/internal/office/api"
+	"github.com/bilvana/mixledger/internal/office/payout"
+)
+
+// maxDescribedPayouts bounds the repeated payouts that a review downloads.
+const maxDescribedPayouts = 5
+
+// SetRepeats makes the action name the payouts in names, whatever their order.
+func (a *Action) SetRepeats(names []string) {
+	compareIDs := func(x, y string) int {
+		return slices.Compare(payout.DeriveID(x).Append(nil), payout.DeriveID(y).Append(nil))
+	}
+	names = slices.DeleteFunc(slices.SortedFunc(slices.Values(names), compareIDs), func(name string) bool { return name == "" })
+	names = slices.CompactFunc(names, func(x, y string) bool { return compareIDs(x, y) == 0 })
+	if a.Repeats, a.OtherRepeats = "", nil; len(names) > 0 {
+		a.Repeats, a.OtherRepeats = names[0], names[1:]
+	}
+}
+
+func (a Action) listRepeats() []string {
+	if a.Repeats == "" {
+		return a.OtherRepeats
+	}
+	return slices.Concat([]string{a.Repeats}, a.OtherRepeats)
+}
+
+func (a Action) listRepeatedIDs() (ids []ledger.PayoutID) {
+	for _, name := range a.listRepeats() {
+		ids = append(ids, payout.DeriveID(name))
+	}
+	return ids
+}
+
+// reviewRepeats describes the payouts that action repeats, and fails unless it covers them. If the
+// validators disagree, their objections become notes, and the ledger decides.
+func (o *Office) reviewRepeats(ctx context.Context, action Action) ([]string, error) {
+	notes, objections, isAccepted, err := o.collectRepeatReviews(ctx, action)
+	if api.IgnoreIncomplete(err) != nil {
+		return nil, err
+	}
+	if !isAccepted {
+		if err != nil {
+			objections = append(objections, errors.New(err.Error())) // ErrIncomplete would make the refusal a note.
+		}
+		return nil, errors.Join(objections...)
+	}
+	for _, objection := range objections {
+		notes = append(notes, fmt.Sprintf("the validators disagree, and one of them reports: %v", objection))
+	}
+	return notes, err
+}
+
+// collectRepeatReviews returns the distinct results of all validators, and whether any has no objection.
+func (o *Office) collectRepeatReviews(
+	ctx context.Context, action Action,
+) (notes []string, objections []error, isAccepted bool, _ error) {
+	err := o.Client.AskEachValidator(func() (bool, error) {
+		found, err := o.queryRepeats(ctx, action)
+		if errors.Is(err, api.ErrUnavailable) {
+			return false, err
+		}
+		found = slices.DeleteFunc(found, func(note string) bool { return slices.Contains(notes, note) })
+		notes = append(notes, found...)
+		if err == nil {
+			isAccepted = true
+		} else if !slices.ContainsFunc(objections, func(other error) bool { return other.Error() == err.Error() }) {
+			objections = append(objections, err)
+		}
+		return false, nil
+	})
+	return notes, objections, isAccepted, err
+}
+
+// queryRepeats is reviewRepeats on one validator's word.
+func (o *Office) queryRepeats(ctx context.Context, action Action) ([]string, error) {
+	for _, name := range action.listRepeats() {
+		known, err := o.Client.GetPayout(ctx, payout.DeriveID(name))
+		if err != nil || !known.IsApproved() {
+			return nil, errors.Join(fmt.Errorf("the payout %q of --repeats was not found", name), err)
+		}
+	}
+	id := payout.DeriveID(action.PayoutName)
+	record, err := o.Client.GetPayout(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	signed := system.Acknowledgement{Repeats: action.listRepeatedIDs(), KnownHeight: action.KnownHeight}
+	repeats, err := o.Client.FindRepeats(ctx, id, system.NewCandidate(action.PayoutName, action.Outputs), signed)
+	if err != nil {
+		return nil, err
+	}
+	added := system.NewCandidate("", slices.DeleteFunc(slices.Clone(action.Outputs), func(output ledger.Output) bool {
+		return record.IsApproved() && record.GetRow(output.Recipient).Amount == output.Amount
+	}))
+	uncovered := slices.DeleteFunc(slices.Clone(repeats), func(repeat system.Repeat) bool { return repeat.IsCovered })
+	if len(uncovered) == 0 {
+		return o.describeRepeats(ctx, repeats, added)
+	}
+	notes, err := o.describeRepeats(ctx, uncovered, added)
+	if err != nil {
+		return nil, err
+	}
+	return nil, fmt.Errorf("%q repeats the rows or the name of another payout:\n%s\n"+
+		"To correct that payout use its name. Otherwise omit those rows, or to pay them again, make a new proposal with%s",
+		action.PayoutName, strings.Join(notes, "\n"), formatRepeatFlags(action, uncovered))
+}
+
+// formatRepeatFlags returns the flags with which a new proposal of action covers the payouts in uncovered too.
+func formatRepeatFlags(action Action, uncovered []system.Repeat) string {
+	var flags strings.Builder
+	for _, name := range action.listRepeats() {
+		flags.WriteString(" --repeats " + strconv.Quote(name))
+	}
+	isKnownLater := false
+	for _, repeat := range uncovered {
+		switch {
+		case !repeat.NeedsName:
+		case slices.Contains(action.listRepeatedIDs(), repeat.ID):
+			isKnownLater = true
+		case payout.DeriveID(repeat.Name) == repeat.ID:
+			flags.WriteString(" --repeats " + strconv.Quote(repeat.Name))
+		default:
+			fmt.Fprintf(&flags, " --repeats NAME (of the payout with id %x)", repeat.ID)
+		}
+	}
+	if isKnownLater {
+		fmt.Fprintf(&flags, "; a correction has added those rows after block %d, on which this proposal is based", action.KnownHeight)
+	}
+	return flags.String()
+}
+
+// describeRepeats returns a note on each of repeats that is the latest to pay one of the rows in added, or needs naming.
+// Those with the most rows come first.
+func (o *Office) describeRepeats(ctx context.Context, repeats []system.Repeat, added *system.Payout) (notes []string, _ error) {
+	repeats = slices.DeleteFunc(slices.Clone(repeats), func(repeat system.Repeat) bool { return repeat.LatestRowCount == 0 && !repeat.NeedsName })
+	slices.SortStableFunc(repeats, func(a, b system.Repeat) int { return cmp.Compare(b.LatestRowCount, a.LatestRowCount) })
+	for _, repeat := range repeats[:min(len(repeats), maxDescribedPayouts)] {
+		record, err := o.Client.GetPayout(ctx, repeat.ID)
+		if err != nil || !record.IsApproved() {
+			return nil, errors.Join(fmt.Errorf("the repeated payout with id %x was not found", repeat.ID), err)
+		}
+		label := fmt.Sprintf("with id %x, approved before format 3", repeat.ID)
+		if record.IsFunded() {
+			label = fmt.Sprintf("%q, approved on %s", record.Name, formatSlot(o.Client.Genesis, record.ApprovalSlot))
+		}
+		_, paidCount, payableCount := record.CountEqualRows(added)
+		notes = append(notes, fmt.Sprintf("the payout %s, has paid %d of these %d rows%s, and can pay %d more",
+			label, paidCount, added.ApprovedCount, o.formatLastPayment(record), payableCount))
+	}
+	if omittedCount := len(repeats) - len(notes); omittedCount > 0 {
+		notes = append(notes, fmt.Sprintf("%d further payouts share at most %d rows each with this one", omittedCount, repeats[len(notes)].LatestRowCount))
+	}
+	return notes, nil
+}
