@@ -64,13 +64,10 @@ func (c Carried) Matches(incoming IncomingPayment) bool {
 	return hasSequence && hasTag && incoming.Sender == c.Sender && incoming.Amount == c.Amount
 }
 
-// DeriveSaleTag returns IncomingPayment.Tag of each order whose key is saleID, or nothing for a sale of version 0.3.0 or
-// earlier. Any other payment has that tag once in 17 million times.
+// DeriveSaleTag returns IncomingPayment.Tag of each order whose key is "sale-" and saleID, or saleID alone unless
+// version 0.3.0 or earlier made the sale.
 func DeriveSaleTag(saleID string) string {
-	if tag, hasTag := orderbook.DeriveSaleTag(saleID); hasTag {
-		return hex.EncodeToString(tag[:])
-	}
-	return ""
+	return hex.EncodeToString(orderbook.DeriveSaleOrderID(saleID))
 }
 
 // NewSale returns a request to pay amount to this wallet. It needs no network.
@@ -88,7 +85,7 @@ func (c *Client) NewSale(amount uint64) (Sale, error) {
 	if !w.book.Synchronized {
 		return Sale{}, ErrNotSynchronized
 	}
-	return Sale{ID: orderbook.GenerateSaleID(), Recipient: AccountFromIndex(w.book.Number), Amount: amount}, nil
+	return Sale{ID: orderbook.GenerateSaleID(w.key), Recipient: AccountFromIndex(w.book.Number), Amount: amount}, nil
 }
 
 // InspectCode returns what a payment or balance code claims, and changes nothing.

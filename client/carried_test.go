@@ -95,7 +95,7 @@ func TestExitSeesTheSameRequestsForCarriedAndDirectPayments(t *testing.T) {
 		n.Update(func() {
 			for _, request := range n.Requests {
 				unsigned, _ := ledger.Transaction(request.Transactions).SplitSignatures()
-				observed[request.Account] = append(observed[request.Account], fmt.Sprintf("%x %x %x %d", request.Submission.Encode()[0], unsigned[0], unsigned[2:len(unsigned)-len(ledger.OrderTag{})], len(request.Transactions)))
+				observed[request.Account] = append(observed[request.Account], fmt.Sprintf("%x %x %x %d", request.Submission.Encode()[0], unsigned[0], unsigned[2:len(unsigned)-len(ledger.OrderTag{})-len(ledger.OrderID{})], len(request.Transactions)))
 			}
 		})
 		if len(observed) != 2 || len(observed[0]) != 4 || !slices.Equal(observed[0], observed[2]) {

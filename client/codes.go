@@ -123,8 +123,8 @@ func (c *requestCode) describe() (Carried, error) {
 		return Carried{}, fmt.Errorf("%d bytes are not a single payment", len(c.Data))
 	}
 	var tag string
-	if len(contents.Parts) > 0 {
-		tag = hex.EncodeToString(contents.Parts[0].Tag[:])
+	if len(contents.Parts) > 0 && contents.Parts[0].HasID() {
+		tag = hex.EncodeToString(contents.Parts[0].ID[:])
 	}
 	return Carried{
 		ID: transaction.ComputeID().String(), Sender: AccountFromIndex(contents.Account),

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"crypto/ed25519"
 	"crypto/hmac"
 	"crypto/sha256"
 	"errors"
@@ -311,20 +312,33 @@ func (n *testNetwork) signSaleAsVersion3(saleID string) ledger.Transaction {
 	})
 }
 
-func TestUpgradedBackupDoesNotSendASaleThatVersion3Paid(t *testing.T) {
-	for expected, isPaidBefore := range map[Status]bool{StatusHeld: true, StatusConfirmed: false} {
-		t.Run(string(expected), func(t *testing.T) {
+// generateSaleID returns the ID of a new sale of some seller.
+func generateSaleID() string {
+	return orderbook.GenerateSaleID(make(ed25519.PrivateKey, ed25519.PrivateKeySize))
+}
+
+// openUpgradedBackup starts a phone of account 0 on the store that version 0.3.0 has before its first payment.
+func (n *testNetwork) openUpgradedBackup() *testPhone {
+	phone := n.newPhone(0, lossless)
+	record := accountRecord{orderbook.Account{Synchronized: true}, accountState{NetworkID: n.network.ID()}}
+	n.Require(phone.config.Store.Commit(map[string][]byte{accountKey: encodeRecord(record)}))
+	return phone.start()
+}
+
+func TestUpgradedBackupDoesNotPayASaleThatVersion3Paid(t *testing.T) {
+	for expected, isPaidBefore := range map[Reason]bool{ReasonAlreadyPaid: true, "": false} {
+		t.Run(fmt.Sprint(isPaidBefore), func(t *testing.T) {
 			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-				saleID := orderbook.GenerateSaleID()
+				saleID := generateSaleID()
 				if time.Sleep(2 * slotLength); isPaidBefore {
 					n.execute(n.signSaleAsVersion3(saleID))
 				}
-				phone := n.newPhone(0, lossless)
-				record := accountRecord{orderbook.Account{Synchronized: true}, accountState{NetworkID: n.network.ID()}}
-				n.Require(phone.config.Store.Commit(map[string][]byte{accountKey: encodeRecord(record)}))
-				phone.start().signCode(saleID, newOutput(1, 5), saleID)
+				phone := n.openUpgradedBackup()
+				phone.signCode(saleID, newOutput(1, 5), saleID)
 				phone.sendDirectly(saleID)
-				phone.waitForStatus(saleID, expected, recoveryTimeout)
+				if payment, _ := phone.waitForStatus(saleID, StatusConfirmed, recoveryTimeout); payment.Rows[0].Reason != expected {
+					n.t.Errorf("the row is %+v, expected the reason %q", payment.Rows[0], expected)
+				}
 				n.ExpectSpent(0, 5)
 			})
 		})

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 )
 
 // maxClockAnchors bounds the headers that the wallet remembers in order to date incoming payments.
@@ -149,8 +150,8 @@ func (w *wallet) applyReceivedPage(packet uint64, page *ledger.Page) {
 		if !incoming.Sender.IsZero() {
 			incoming.Sequence = &entry.Sequence
 		}
-		if entry.HasTag {
-			incoming.Tag = hex.EncodeToString(entry.Tag[:])
+		if entry.OrderID != (ledger.OrderID{}) {
+			incoming.Tag, incoming.IsForSale = hex.EncodeToString(entry.OrderID[:]), orderbook.IsSaleOf(w.key, entry.OrderID)
 		}
 		w.setIncomingTime(&incoming)
 		incoming.ReadAt, incoming.ReadBlockTime = readWallClock(w.config), readBlockTime

@@ -95,9 +95,7 @@ func (w *wallet) deriveVolatileState(openOrders []*orderbook.Order) {
 func (l *loader) loadRecord(key string, data []byte) error {
 	switch {
 	case key == accountKey:
-		err := decodeRecord(key, data, &l.record)
-		l.record.IsUpgraded = l.record.IsUpgraded || len(l.record.PublicKey) == 0
-		return err
+		return decodeRecord(key, data, &l.record)
 	case key == incomingKey:
 		return decodeRecord(key, data, &l.incoming)
 	case key == transitionsKey:

@@ -84,10 +84,10 @@ func TestStoreWithCommitsOf160MillisecondsLosesNoSlot(t *testing.T) {
 		phone.start()
 		time.Sleep(2 * slotLength)
 		n.AdvanceToOffset(0)
-		// Three payments a second keep the store busy for half of the time.
+		// Three payments a second keep the store busy for half of the time. Those of one row would exceed a packet.
 		const paymentCount = 300
 		for number := range paymentCount {
-			phone.pay(fmt.Sprint(number), newOutput(1, 1))
+			phone.pay(fmt.Sprint(number), newOutput(1, 1), newOutput(2, 1))
 			time.Sleep(173 * time.Millisecond)
 			if earlier := number - 48; earlier >= 0 && !phone.hasStatus(fmt.Sprint(earlier), StatusConfirmed) {
 				n.t.Fatalf("payment %d is not confirmed after 48 later ones; usage is %+v", earlier, phone.GetHealth().Usage)

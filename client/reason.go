@@ -33,7 +33,7 @@ const (
 	// ReasonAlreadyRejected means that an earlier transaction for the same order was rejected.
 	ReasonAlreadyRejected Reason = "already_rejected"
 	// ReasonCodeVoid means that the payer cancelled a carried code, or used its sequence number for another payment.
-	// A code with Order.HasRandomKey is also void once the payer's account has started another list.
+	// A code is also void once another copy of the payer's wallet has made a payment that conflicts with it.
 	ReasonCodeVoid Reason = "code_void"
 	// ReasonOther stands for a reason that this version does not know.
 	ReasonOther Reason = "other"
@@ -83,7 +83,7 @@ func convertOutcome(outcome ledger.Outcome) (Status, Reason) {
 		return StatusConfirmed, ""
 	case ledger.OutcomeCancelled:
 		return StatusCancelled, ""
-	case ledger.OutcomeStaleCheck:
+	case ledger.OutcomeStaleCheck, ledger.OutcomeOrderConflict:
 		return StatusRejected, ReasonCodeVoid
 	case ledger.OutcomeListNeedsPayout:
 		return StatusRejected, ReasonNeedsPayout

@@ -231,8 +231,10 @@ type IncomingPayment struct {
 	Sequence *uint64 `json:"sequence,omitempty"`
 	Amount   uint64  `json:"amount"`
 	Height   uint64  `json:"height"`
-	// Tag is that of the payer's order, in hexadecimal. It is empty for a row of a list, and before ledger format 4.
+	// Tag identifies the payer's order, in hexadecimal. It is empty for a row of a list, and from version 0.3.0 or earlier.
 	Tag string `json:"tag,omitempty"`
+	// IsForSale says that Tag is that of a NewSale of any wallet with this key. Another passes once in 65,536 times.
+	IsForSale bool `json:"for_sale,omitempty"`
 	// The block's slot started between EarliestTime and Time. They differ if the chain skipped slots while the
 	// phone was offline.
 	EarliestTime time.Time `json:"earliest_time"`

@@ -23,7 +23,8 @@ block of format 4 sets it. test/upgrade runs from all three releases, and throug
 | The salt of a payout's latest approval, which an offline correction signs in first byte 59; the heights of restored roles (outcome 32) | [Delayed instructions](bug-delayed-instructions.md) |
 | Outcome 28 | [Already paid](bug-already-paid-amount.md) |
 | Durations of at most two years | [Parameters](bug-parameter-limits.md) |
-| A received entry has the tag of a one-row part | Nothing else ties a direct payment to its sale. It costs 3 B of tag and up to 3 B of sender in a page, and nothing in a block |
+| Order IDs, with first bytes 12 and 13, section `0xa2` and outcome 44; a known count in every part of a list, with first bytes 14 and 15; row records | [Copies paid twice](bug-copies-pay-twice.md) |
+| A received entry has the order ID of its part | Nothing else ties a direct payment to its sale. It costs 7 B of ID and up to 3 B of sender in a page |
 | `alternative_mixes` | Release 0.3.0 cannot decode it. It needs no rule, since validators now build only blocks of format 4 |
 
 ## Decisions
@@ -63,8 +64,6 @@ format 3's verdict on format 3's records, for which the state stores the slot of
 
 | change | design | closes |
 |---|---|---|
-| A record of the tag alone | A second record per part, `H(tag)` with a reserved low byte. A part whose tag has a record and whose fingerprint has none gets outcome 43, unless a flag says that the wallet has checked. With 3 B tags one new payment in 44,000 would be held, so it needs tags of 6 B, at 2.5% of capacity per byte. It doubles the order file and the snapshot | One key with edited rows, on two copies that run at once |
-| The known count in every part of a list | First byte 12: as 11, but it adds no list record. It must ignore the wallet's own later entries, so it compares list records only, and a released hold must add one | A copy's later parts after `resolve pay`. Wallets now void them by skipping sequence numbers |
 | The sent count at the last key replacement | One varint in the private half of the account, which must still fit its 80 B | A restored wallet guessing which entries carry its own tags |
 | A bit for outcome 28 in an order record | The record's byte is full. Groups of 3 rows would give two bits each | The repeat of such a row reads "rejected before", without the reason |
 | Retired keys of format 1 in the state | The restart block cannot derive them from its parent, so they would need a transaction. Nothing could show that all were submitted: those records have no kind, and a lost block's contents are gone | Enrolment needing old blocks |

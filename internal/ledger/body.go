@@ -19,6 +19,8 @@ const (
 	sectionTag = 0xa0
 	// orderSectionTag starts a section whose columns hold those of tagOrderSingle. Their OrderTag is stored verbatim.
 	orderSectionTag = 0xa1
+	// identifiedSectionTag starts one with those of tagIdentifiedSingle. Their OrderTag and OrderID are stored verbatim.
+	identifiedSectionTag = 0xa2
 
 	commitmentSize = ed25519.SignatureSize / 2
 )
@@ -41,8 +43,11 @@ type Section struct {
 
 // getColumnarForm returns the first byte and the verbatim size of the transactions in the columns of a section.
 func getColumnarForm(firstByte byte) (columnarTag byte, verbatimSize int) {
-	if firstByte == orderSectionTag {
+	switch firstByte {
+	case orderSectionTag:
 		return tagOrderSingle, len(OrderTag{})
+	case identifiedSectionTag:
+		return tagIdentifiedSingle, len(OrderTag{}) + len(OrderID{})
 	}
 	return tagSingle, 0
 }
@@ -70,7 +75,9 @@ func AppendSection(buffer []byte, transactions []Transaction) []byte {
 	var verbatim []byte
 	var account uint64
 	firstByte := byte(sectionTag)
-	if slices.ContainsFunc(transactions, Transaction.HasParts) {
+	if slices.ContainsFunc(transactions, func(transaction Transaction) bool { return transaction[0] == tagIdentifiedSingle }) {
+		firstByte = identifiedSectionTag
+	} else if slices.ContainsFunc(transactions, Transaction.HasParts) {
 		firstByte = orderSectionTag
 	}
 	_, tagSize := getColumnarForm(firstByte)
@@ -121,7 +128,7 @@ func (p *BodyParser) visitSection(data []byte, contents *UnsignedTransaction, vi
 	if reader.Fill(section.Response[:]); reader.Err() != nil {
 		return section, 0, reader.Err()
 	}
-	const typicalUnsignedSize = 12
+	const typicalUnsignedSize = 12 // without the verbatim bytes
 	expanded := p.expanded
 	if size := len(verbatim) + section.Count*(typicalUnsignedSize+ed25519.SignatureSize); cap(expanded)-len(expanded) < size {
 		expanded = make([]byte, 0, size)
@@ -170,7 +177,7 @@ func (p *BodyParser) VisitBody(body []byte, visit func(Transaction, *UnsignedTra
 	p.expanded = p.expanded[:0]
 	var contents UnsignedTransaction
 	for offset, count := 0, 0; offset < len(body); {
-		if body[offset] == sectionTag || body[offset] == orderSectionTag {
+		if body[offset] >= sectionTag && body[offset] <= identifiedSectionTag {
 			section, size, err := p.visitSection(body[offset:], &contents, visit)
 			if err != nil {
 				return nil, fmt.Errorf("ledger: section at offset %d: %w", offset, err)

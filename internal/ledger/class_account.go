@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/ledger/codec"
@@ -29,8 +30,14 @@ const (
 	tagOrderSingle
 	tagOrderList
 	tagOrderPayout
-	// tagListStart is tagOrderList with UnsignedTransaction.KnownCount.
+	// tagListStart is tagOrderList with CheckListStart and UnsignedTransaction.KnownCount.
 	tagListStart
+	// The others need format 4. These two are tagOrderSingle and tagOrderList with an OrderID.
+	tagIdentifiedSingle
+	tagIdentifiedList
+	// These are tagListStart with another Check.
+	tagCheckTags
+	tagCheckRecipients
 )
 
 var accountKindNames = [256]string{KindPayment: "payment", KindPayout: "payout", KindCancel: "cancel"}
@@ -38,8 +45,13 @@ var accountKindNames = [256]string{KindPayment: "payment", KindPayout: "payout",
 var packedKinds = [256]Kind{
 	tagSingle: KindPayment, tagList: KindPayment, tagPayout: KindPayout, tagCancel: KindCancel,
 	tagOrderSingle: KindPayment, tagOrderList: KindPayment, tagOrderPayout: KindPayout,
-	tagListStart: KindPayment,
+	tagListStart: KindPayment, tagIdentifiedSingle: KindPayment, tagIdentifiedList: KindPayment,
+	tagCheckTags: KindPayment, tagCheckRecipients: KindPayment,
 }
+
+var checksByTag = [256]Check{tagListStart: CheckListStart, tagCheckTags: CheckTags, tagCheckRecipients: CheckRecipients}
+
+var tagsByCheck = [256]byte{CheckListStart: tagListStart, CheckTags: tagCheckTags, CheckRecipients: tagCheckRecipients}
 
 // IsPacked reports whether t has an encoding of format 2 or later.
 func (t Transaction) IsPacked() bool { return len(t) > 0 && packedKinds[t[0]] != 0 }
@@ -47,8 +59,17 @@ func (t Transaction) IsPacked() bool { return len(t) > 0 && packedKinds[t[0]] !=
 // HasParts reports whether t is an account transaction of format 3.
 func (t Transaction) HasParts() bool { return t.IsPacked() && t[0] >= tagOrderSingle }
 
-// IsListStart returns UnsignedTransaction.IsListStart of t.
+// IsListStart reports whether t has CheckListStart.
 func (t Transaction) IsListStart() bool { return len(t) > 0 && t[0] == tagListStart }
+
+// NeedsFormat4 reports whether the payment has an OrderID, CheckTags or CheckRecipients.
+func (t Transaction) NeedsFormat4() bool {
+	if t.IsListStart() {
+		contents, _ := t.Decode() // An invalid transaction needs no format.
+		return slices.ContainsFunc(contents.Parts, Part.HasID)
+	}
+	return t.IsPacked() && t[0] >= tagIdentifiedSingle
+}
 
 func (c *UnsignedTransaction) countAccountRows() int {
 	if c.Kind == KindCancel {
@@ -63,12 +84,16 @@ func (c *UnsignedTransaction) getAccountTag() byte {
 		return byte(c.Kind)
 	case c.Kind == KindCancel:
 		return tagCancel
-	case c.IsListStart:
-		return tagListStart
+	case c.Check != CheckNone:
+		return tagsByCheck[c.Check]
+	case c.isTaggedSingle() && c.Parts[0].HasID():
+		return tagIdentifiedSingle
 	case c.isTaggedSingle():
 		return tagOrderSingle
 	case len(c.Parts) > 0 && c.Kind == KindPayout:
 		return tagOrderPayout
+	case slices.ContainsFunc(c.Parts, Part.HasID):
+		return tagIdentifiedList
 	case len(c.Parts) > 0:
 		return tagOrderList
 	case c.Kind == KindPayout:
@@ -88,7 +113,7 @@ func (c *UnsignedTransaction) appendAccountFields(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(c.Account)), c.Sequence)
 	if c.Kind == KindPayout {
 		buffer = append(buffer, c.Payout[:]...)
-	} else if c.IsListStart {
+	} else if c.Check != CheckNone {
 		buffer = append(buffer, c.KnownCount)
 	}
 	switch {
@@ -98,8 +123,8 @@ func (c *UnsignedTransaction) appendAccountFields(buffer []byte) []byte {
 		return c.appendOutputs(buffer)
 	case tag == tagSingle:
 		return c.Outputs[0].appendTo(buffer)
-	case tag == tagOrderSingle:
-		return append(c.Outputs[0].appendTo(buffer), c.Parts[0].Tag[:]...)
+	case tag == tagOrderSingle || tag == tagIdentifiedSingle:
+		return c.Parts[0].appendTags(c.Outputs[0].appendTo(buffer))
 	}
 	return c.appendParts(appendPackedRows(buffer, c.Outputs))
 }
@@ -112,8 +137,8 @@ func (c *UnsignedTransaction) readAccountFields(reader *wire.Reader, tag byte) {
 	c.Account, c.Sequence = codec.ReadAccountNumber(reader), reader.Uvarint()
 	if c.Kind == KindPayout {
 		reader.Fill(c.Payout[:])
-	} else if tag == tagListStart {
-		c.IsListStart, c.KnownCount = true, reader.Uint8()
+	} else if c.Check = checksByTag[tag]; c.Check != CheckNone {
+		c.KnownCount = reader.Uint8()
 	}
 	switch {
 	case c.Kind == KindCancel:
@@ -121,9 +146,9 @@ func (c *UnsignedTransaction) readAccountFields(reader *wire.Reader, tag byte) {
 		c.readOutputs(reader)
 	case tag == tagSingle:
 		c.Outputs = append(c.Outputs, readOutput(reader))
-	case tag == tagOrderSingle:
+	case tag == tagOrderSingle || tag == tagIdentifiedSingle:
 		c.Outputs, c.Parts = append(c.Outputs, readOutput(reader)), append(c.Parts, Part{RowCount: 1})
-		reader.Fill(c.Parts[0].Tag[:])
+		c.Parts[0].readTags(reader, tag == tagIdentifiedSingle)
 	case tag > tagOrderSingle:
 		c.Outputs = readPackedRows(reader, c.Outputs)
 		c.readParts(reader)
@@ -131,6 +156,6 @@ func (c *UnsignedTransaction) readAccountFields(reader *wire.Reader, tag byte) {
 		c.Outputs = readPackedRows(reader, c.Outputs)
 	}
 	if tag != c.getAccountTag() {
-		reader.Fail("payment of one row is encoded as a list")
+		reader.Fail("payment has the first byte %d, expected %d", tag, c.getAccountTag())
 	}
 }

@@ -59,8 +59,11 @@ const (
 	OutcomePaidBefore
 	// OutcomeRejectedBefore means that an earlier transaction had this row of the part rejected.
 	OutcomeRejectedBefore
-	// OutcomeStaleCheck refuses a transaction with IsListStart. It leaves no record, so the part can be signed again.
+	// OutcomeStaleCheck refuses every row of a transaction that fails its Check, or that lacks the OrderID under which
+	// one of its parts has executed. It leaves no record, so the parts can be signed again.
 	OutcomeStaleCheck
+	// OutcomeOrderConflict refuses a part with an OrderID whose order has paid another row. It leaves no record.
+	OutcomeOrderConflict
 )
 
 var outcomeReasons = [...]string{
@@ -68,7 +71,8 @@ var outcomeReasons = [...]string{
 	OutcomeCancelled:         "cancelled by the payer",
 	OutcomePaidBefore:        "this order was already paid",
 	OutcomeRejectedBefore:    "this order was already rejected",
-	OutcomeStaleCheck:        "the account started another list after this one was checked",
+	OutcomeStaleCheck:        "the account made a conflicting payment that the signer did not know",
+	OutcomeOrderConflict:     "this order was already paid with another amount or recipient",
 	OutcomeInsufficientFunds: "insufficient funds",
 	OutcomeUnknownAccount:    "unknown account",
 	OutcomeRecipientFrozen:   "recipient's account is frozen",
@@ -103,7 +107,7 @@ var outcomeReasons = [...]string{
 }
 
 // IsFirstExecution reports whether the row's own transaction paid or rejected it.
-func (o Outcome) IsFirstExecution() bool { return o < OutcomeCancelled || o > OutcomeStaleCheck }
+func (o Outcome) IsFirstExecution() bool { return o < OutcomeCancelled || o > OutcomeOrderConflict }
 
 // String returns the reason in English.
 func (o Outcome) String() string {

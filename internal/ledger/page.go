@@ -28,18 +28,14 @@ type ReceivedEntry struct {
 	Sequence uint64 // of the sender's transaction
 	Amount   uint64
 	IsPayout bool // from format 3 on; encoded by adding MaxAccounts to Sender
-	// HasTag is set from format 4 on if the row is a whole Part of a payment, whose Tag it then has. It is encoded by
-	// adding 2 * MaxAccounts to Sender.
-	HasTag bool
-	Tag    OrderTag
+	// OrderID is that of the row's Part. One that is not zero is encoded, and adds 2 * MaxAccounts to Sender.
+	OrderID OrderID
 }
 
 // BuildReceivedEntry returns the entry of the confirmed row at rowIndex, without its Index.
 func BuildReceivedEntry(format chain.Format, height uint64, contents *UnsignedTransaction, rowIndex int) ReceivedEntry {
 	entry := ReceivedEntry{Height: height, Sender: contents.Account, Sequence: contents.Sequence, Amount: contents.Outputs[rowIndex].Amount}
-	if contents.Kind == KindPayment && format >= chain.Format4 {
-		entry.Tag, entry.HasTag = contents.findSingleRowTag(rowIndex)
-	}
+	entry.OrderID = contents.findOrderID(rowIndex)
 	entry.IsPayout = contents.Kind == KindPayout && format >= chain.Format3
 	if contents.Kind.GetClass() == ClassOffice {
 		entry.Sender = IssuerAccount
@@ -63,16 +59,16 @@ func BuildDebitEntry(height uint64, contents *UnsignedTransaction, row Output) (
 
 // AppendTo appends the encoding to buffer.
 func (e *ReceivedEntry) AppendTo(buffer []byte) []byte {
-	sender := uint64(e.Sender)
+	sender, hasOrderID := uint64(e.Sender), e.OrderID != OrderID{}
 	if e.IsPayout {
 		sender += MaxAccounts
-	} else if e.HasTag {
+	} else if hasOrderID {
 		sender += 2 * MaxAccounts
 	}
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, e.Height), sender)
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, e.Sequence), e.Amount)
-	if e.HasTag {
-		return append(buffer, e.Tag[:]...)
+	if hasOrderID {
+		return append(buffer, e.OrderID[:]...)
 	}
 	return buffer
 }
@@ -86,7 +82,7 @@ func (c *Checkpoint) AppendSent(entry *SentEntry, height uint64) {
 
 // AppendReceived advances a received chain by entry.
 func (c *Checkpoint) AppendReceived(entry *ReceivedEntry) {
-	var buffer [72]byte
+	var buffer [80]byte
 	*c = Checkpoint{c.Count + 1, sha256.Sum256(entry.AppendTo(append(buffer[:0], c.Accumulator[:]...))), entry.Height}
 }
 
@@ -160,8 +156,8 @@ func (p *Page) ReadFrom(reader *wire.Reader, known []Transaction) {
 		case 1:
 			entry.Sender, entry.IsPayout = entry.Sender%MaxAccounts, true
 		case 2:
-			entry.Sender, entry.HasTag = entry.Sender%MaxAccounts, true
-			reader.Fill(entry.Tag[:])
+			entry.Sender %= MaxAccounts
+			reader.Fill(entry.OrderID[:])
 		}
 		p.Received = append(p.Received, entry)
 	}

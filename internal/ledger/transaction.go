@@ -104,10 +104,10 @@ type UnsignedTransaction struct {
 	Payers   []uint32
 	Keys     [][32]byte
 
-	// IsListStart marks a payment with Parts that gets OutcomeStaleCheck if another list of the account has started
-	// after the sent entries that its signer knows. KnownCount is the number of those, modulo 256.
-	IsListStart bool
-	KnownCount  uint8
+	// Check may be set on a payment with Parts. KnownCount is then the number of sent entries that the signer knows,
+	// modulo 256.
+	Check      Check
+	KnownCount uint8
 
 	// ExpirySlot is the first slot in which a proposal is rejected. It is 0 in a format 1 encoding.
 	ExpirySlot  uint64

@@ -60,6 +60,8 @@ func (l *localState) listUntaken(incoming []client.IncomingPayment, codes []clie
 		isCodeOfPayment := func(code client.Carried) bool { return code.Matches(payment) }
 		isTaken := l.UntrackedHeight != nil && payment.Height <= *l.UntrackedHeight ||
 			slices.ContainsFunc(l.Accepted, hasIndex) || slices.ContainsFunc(l.Spent, isCodeOfPayment)
+		// It has paid, or can pay, only a sale that another copy of the wallet has.
+		isTaken = isTaken || payment.IsForSale && len(salesByTag[payment.Tag]) == 0
 		var saleIDs []string
 		for _, record := range salesByTag[payment.Tag] {
 			if record.mayTake(payment) {

@@ -1,6 +1,8 @@
 package wallet
 
 import (
+	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -40,38 +42,74 @@ func TestSaleSelectsThePaymentThatNamesItWhateverTheClocksShow(t *testing.T) {
 	})
 }
 
-// Another phone carries two amounts of one buyer's offline copies. The seller is shown a third in between.
+// Another phone carries the code of a buyer's offline copy, and the seller is shown a second. The user of a third copy
+// chooses to pay although the wallet holds the payment.
 func TestSaleListsEveryPaymentThatNamesIt(t *testing.T) {
 	runShop(t, 0, func(s *testShop) {
 		sale := must(s.seller.CreateSale(0))
-		carryElsewhere := func(code string) {
-			must(s.buyer.Scan(code))
-			time.Sleep(time.Minute)
-			s.readIncoming()
-		}
-		carryElsewhere(s.signCode(2, 0, sale, "0.10"))
+		must(s.buyer.Scan(s.signCode(2, 0, sale, "0.10")))
+		time.Sleep(time.Minute)
+		s.readIncoming()
 		_, err := s.seller.Collect(sale.ID, s.signCode(2, 1, sale, "0.30"))
 		requireKind(s.t, err, KindSaleFinished)
 		must(s.seller.CloseSale(sale.ID, "arrival-0"))
-		carryElsewhere(s.signCode(2, 2, sale, "0.20"))
+		third, order := openSession(s.t, buildPhoneConfig(s.Network, 2), false), must(ParseOrder(testCurrency, sale.Request, "0.20"))
+		time.Sleep(time.Minute)
+		must(third.SendDirectly(must(third.Pay(order)).Key))
+		s.WaitUntil("the payment is held", time.Hour, func() bool { return must(third.Client.GetPayment(order.GetKey())).Status == client.StatusHeld })
+		must(third.Client.ResolveHeld(order.GetKey(), true))
+		time.Sleep(time.Minute)
+		s.readIncoming()
 		if text := s.seller.GetOverview().FormatSale(s.getSale(sale)); !strings.Contains(text, "again, with 0.20 XTS") {
 			s.t.Errorf("the sale reads %q, expected its second payment", text)
 		}
 	})
 }
 
-func TestOnlyANewSaleHasTheSameTagUnderEveryKey(t *testing.T) {
+func TestSaleHasTheSameTagUnderEveryKey(t *testing.T) {
 	runShop(t, 0, func(s *testShop) {
 		rekeyed := openWithReplacedKey(s.t, buildPhoneConfig(s.Network, 0))
-		for id, isNew := range map[string]bool{must(s.seller.CreateSale(5)).ID: true, strings.Repeat("ab", 16): false} {
+		for _, id := range []string{must(s.seller.CreateSale(5)).ID, strings.Repeat("ab", 16)} {
 			getTag := func(buyer *Session) string {
 				sale := Sale{Request: Request{Recipient: 1, Amount: 5, SaleID: id}.Format(testCurrency)}
 				return must(s.seller.Client.InspectCode(signSaleCode(buyer, sale).Code)).Tag
 			}
-			if tag := getTag(s.buyer); (tag == getTag(rekeyed)) != isNew || (tag == client.DeriveSaleTag(id)) != isNew {
+			if tag := getTag(s.buyer); tag != getTag(rekeyed) || tag != client.DeriveSaleTag(id) {
 				s.t.Errorf("sale %s has the tags %s and %s", id, tag, getTag(rekeyed))
 			}
 		}
+	})
+}
+
+func TestSecondPhoneDoesNotAcceptThePaymentOfTheFirstOnesSale(t *testing.T) {
+	runShop(t, 0, func(s *testShop) {
+		second, switchPhone := must(s.seller.CreateSale(5)), s.backUpSeller()
+		first := must(s.seller.CreateSale(5))
+		s.collectCode(first, s.signCode(2, 0, first, ""))
+		switchPhone()
+		s.readIncoming()
+		var violation error
+		if _, err := s.seller.CloseSale(second.ID, ledger.FormatAccount(2)); err == nil {
+			violation = errors.New("the payment of the first sale has also paid the second")
+		}
+		s.Require(violation)
+	})
+}
+
+func TestRequestIsPaidOnceThroughAnotherCarrier(t *testing.T) {
+	runShop(t, 0, func(s *testShop) {
+		sale := must(s.seller.CreateSale(0))
+		s.collectCode(sale, s.signCode(2, 0, sale, "0.10"))
+		must(s.buyer.Scan(s.signCode(2, 1, sale, "0.20")))
+		time.Sleep(time.Minute)
+		s.readIncoming()
+		var violation error
+		if count := len(s.seller.Client.ListIncoming()); count == 2 {
+			violation = fmt.Errorf("two offline copies of one buyer paid the request %d times", count)
+		} else if count != 1 {
+			s.t.Fatalf("the seller has %d payments, expected 1 or 2", count)
+		}
+		s.Require(violation)
 	})
 }
 

@@ -1,7 +1,6 @@
 package wallet
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -10,21 +9,6 @@ import (
 	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
-
-func TestKnownIssueSecondPhoneAcceptsThePaymentOfTheFirstOnesSale(t *testing.T) {
-	runShop(t, 0, func(s *testShop) {
-		second, switchPhone := must(s.seller.CreateSale(5)), s.backUpSeller()
-		first := must(s.seller.CreateSale(5))
-		s.collectCode(first, s.signCode(2, 0, first, ""))
-		switchPhone()
-		s.readIncoming()
-		var violation error
-		if _, err := s.seller.CloseSale(second.ID, ledger.FormatAccount(2)); err == nil {
-			violation = errors.New("the payment of the first sale has also paid the second")
-		}
-		knownissue.ExpectFailure(s.t, violation)
-	})
-}
 
 func TestKnownIssueCodeOfAnotherKeyGetsNoOutcome(t *testing.T) {
 	runShop(t, 0, func(s *testShop) {
@@ -35,23 +19,6 @@ func TestKnownIssueCodeOfAnotherKeyGetsNoOutcome(t *testing.T) {
 		var violation error
 		if s.getSale(sale).IsOpen() {
 			violation = fmt.Errorf("the sale is %s, although its code can never execute", s.getLabel(sale))
-		}
-		knownissue.ExpectFailure(s.t, violation)
-	})
-}
-
-func TestKnownIssueRequestIsPaidTwiceThroughAnotherCarrier(t *testing.T) {
-	runShop(t, 0, func(s *testShop) {
-		sale := must(s.seller.CreateSale(0))
-		s.collectCode(sale, s.signCode(2, 0, sale, "0.10"))
-		must(s.buyer.Scan(s.signCode(2, 1, sale, "0.20")))
-		time.Sleep(time.Minute)
-		s.readIncoming()
-		var violation error
-		if count := len(s.seller.Client.ListIncoming()); count == 2 {
-			violation = fmt.Errorf("two offline copies of one buyer paid the request %d times", count)
-		} else if count != 1 {
-			s.t.Fatalf("the seller has %d payments, expected 1 or 2", count)
 		}
 		knownissue.ExpectFailure(s.t, violation)
 	})

@@ -24,7 +24,7 @@ type candidate struct {
 	transaction ledger.Transaction
 	id          chain.Hash
 	sequence    uint64
-	// amount, recipient and any tag are set for a KindPayment that pays one row, which then
+	// amount, recipient and any tag and orderID are set for a KindPayment that pays one row, which then
 	// executes without being decoded again.
 	amount    uint64
 	recipient uint32
@@ -32,6 +32,7 @@ type candidate struct {
 	rowCount  uint16
 	kind      ledger.Kind
 	tag       ledger.OrderTag
+	orderID   ledger.OrderID
 }
 
 // Batch holds transactions whose signatures are verified. It is immutable and
@@ -100,8 +101,8 @@ func (s *State) parseBatch(data []byte, parser *ledger.BodyParser, buffer []cand
 		if len(contents.Parts) > 0 {
 			part = contents.Parts[0]
 		}
-		if contents.Kind == ledger.KindPayment && len(contents.Outputs) == 1 && !part.IsCancelled && !contents.IsListStart {
-			item.tag = part.Tag
+		if contents.Kind == ledger.KindPayment && len(contents.Outputs) == 1 && !part.IsCancelled && !part.IsForced && contents.Check == ledger.CheckNone {
+			item.tag, item.orderID = part.Tag, part.ID
 			item.recipient, item.amount = contents.Outputs[0].Recipient, contents.Outputs[0].Amount
 		}
 		batch.candidates = append(batch.candidates, item)

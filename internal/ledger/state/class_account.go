@@ -95,6 +95,9 @@ func (e *executor) executePayment() {
 		}
 		e.outcomes = append(e.outcomes, e.executeRow(output, listedPayouts))
 	}
+	if len(contents.Outputs) == 1 && e.hasRowRecords() {
+		e.recordRows(e.editOrders(), ledger.Part{}, contents.Outputs)
+	}
 }
 
 func (e *executor) transferAmount(output ledger.Output) ledger.Outcome {

@@ -116,9 +116,9 @@ func (e *executor) decodeTransaction(item *candidate) {
 	if contents := &e.contents; item.amount != 0 {
 		contents.Kind, contents.Account, contents.Sequence = item.kind, item.account, item.sequence
 		contents.Outputs = append(contents.Outputs[:0], ledger.Output{Recipient: item.recipient, Amount: item.amount})
-		contents.Payout, contents.Parts, contents.IsListStart = ledger.PayoutID{}, contents.Parts[:0], false
+		contents.Payout, contents.Parts, contents.Check = ledger.PayoutID{}, contents.Parts[:0], ledger.CheckNone
 		if item.transaction.HasParts() {
-			contents.Parts = append(contents.Parts, ledger.Part{Tag: item.tag, RowCount: 1})
+			contents.Parts = append(contents.Parts, ledger.Part{Tag: item.tag, RowCount: 1, ID: item.orderID})
 		}
 	} else if _, err := ledger.ReadTransaction(item.transaction, contents); err != nil {
 		panic("ledger: data of a checked batch was modified: " + err.Error())

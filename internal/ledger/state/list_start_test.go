@@ -11,19 +11,19 @@ func (f *fixture) signListStart(sequence, knownCount uint64, part ledger.Part, r
 	part.RowCount = len(rows)
 	return f.signUnsigned(ledger.UnsignedTransaction{
 		Kind: ledger.KindPayment, Packed: true, Sequence: sequence, Outputs: rows, Parts: []ledger.Part{part},
-		IsListStart: true, KnownCount: uint8(knownCount),
+		Check: ledger.CheckListStart, KnownCount: uint8(knownCount),
 	})
 }
 
 func TestListStartIsRefusedOnlyAfterAnUnknownList(t *testing.T) {
 	// The second length makes KnownCount wrap.
 	for _, start := range []uint64{0, 254} {
-		f, row := newFixture(t, 2, 1000), ledger.Output{Recipient: 1, Amount: 1}
+		f, row := newFixture(t, 3, 1000), ledger.Output{Recipient: 1, Amount: 1}
 		for sequence := range start {
 			f.commitBlock(f.signPart(0, sequence, ledger.Part{Tag: ledger.OrderTag{9, byte(sequence)}}, row))
 		}
 		first, second := ledger.Part{Tag: ledger.OrderTag{1}}, ledger.Part{Tag: ledger.OrderTag{2}}
-		f.requireOutcomes(f.signPart(0, start, ledger.Part{}, row), ledger.OutcomeConfirmed)
+		f.requireOutcomes(f.signPart(0, start, ledger.Part{}, ledger.Output{Recipient: 2, Amount: 1}), ledger.OutcomeConfirmed)
 		f.requireOutcomes(f.signListStart(start+1, start, first, row), ledger.OutcomeConfirmed)
 		f.requireOutcomes(f.signListStart(start+2, start+1, second, row), ledger.OutcomeStaleCheck)
 		f.requireOutcomes(f.signListStart(start+3, start, first, row), ledger.OutcomePaidBefore)

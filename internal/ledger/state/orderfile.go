@@ -9,7 +9,7 @@ import (
 	"slices"
 )
 
-// An account has up to 180 kB of order records, so a validator keeps them in a file. Memory holds, for each generation,
+// An account has up to 740 kB of order records, so a validator keeps them in a file. Memory holds, for each generation,
 // the latest few records, a checksum of the others, and a Bloom filter that saves 98% of single payments a read.
 //
 // Invariant: the file affects only speed. A record is used only after its checksum has matched, and no execution or
@@ -43,12 +43,12 @@ type Storage interface {
 	ReportFailure(err error)
 }
 
-// recordFilter is a Bloom filter of the high 56 bits of records.
+// recordFilter is a Bloom filter of the records' getFilterKey.
 type recordFilter [filterWordCount]uint64
 
 func listFilterBits(record orderRecord) (bits [filterHashCount]uint64) {
 	const goldenRatio = 0x9e3779b97f4a7c15
-	hash := uint64(record / recordStep)
+	hash := record.getFilterKey()
 	for index := range bits {
 		hash *= goldenRatio
 		bits[index] = hash >> 32 * (64 * filterWordCount) >> 32

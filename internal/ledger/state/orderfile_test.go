@@ -25,7 +25,7 @@ func (f *fixture) drawTaggedBlock(random *rand.Rand) (transactions []ledger.Tran
 			f.sequences[account] += 1 + random.Uint64N(100)/99*random.Uint64N(300)
 			contents := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Packed: true, Account: account, Sequence: f.sequences[account]}
 			if random.IntN(30) == 0 {
-				contents.IsListStart, contents.KnownCount = true, uint8(sender.Sent.Count-random.Uint64N(60))
+				contents.Check, contents.KnownCount = ledger.CheckListStart, uint8(sender.Sent.Count-random.Uint64N(60))
 			}
 			for range 1 + random.IntN(1+15*index) {
 				tag := ledger.OrderTag{byte(random.IntN(256)), byte(random.IntN(2 + 20*index))}
@@ -157,7 +157,7 @@ func TestMemoryDoesNotGrowWithOrderRecords(t *testing.T) {
 	}
 	falsePositiveCount := 0
 	for account := uint32(fullCount); account < accountCount; account++ {
-		if loaded.orders.getLog(account).generations[olderGeneration].stored.filter.mayContain(orderRecord(random.Uint64())) {
+		if loaded.orders.getLog(account).generations[olderGeneration].stored.filter.mayContain(orderRecord(random.Uint64()) * recordStep) {
 			falsePositiveCount++
 		}
 	}

@@ -15,21 +15,10 @@ import (
 //
 //	record ──chain──> orderLog.digest ──64 accounts──> orderPage.digest ──> leaf
 
-// orderRecord is the result of up to recordRowCount rows of a part. Its high 56 bits are the part's fingerprint plus
-// the index of the record within the part. Bit i of the low byte is set if row i was paid, by the part or
-// earlier under its payout.
-type orderRecord uint64
-
 const (
-	recordSize      = 8
-	recordRowCount  = 7
-	recordCancelled = 1 << recordRowCount
-	recordStep      = 1 << 8
-	orderPageSize   = 64
-	// listStartMarker is a low byte that no part has. The high 56 bits are then the index of a list's sent entry.
-	listStartMarker = 0xff
+	orderPageSize = 64
 	// maxGenerationRecords exceeds the records of a generation's own sequence numbers and of those that were skipped before it.
-	maxGenerationRecords = (ledger.OrderGeneration + ledger.WindowSize) * ledger.MaxTaggedRows
+	maxGenerationRecords = (ledger.OrderGeneration + ledger.WindowSize) * 2 * ledger.MaxTaggedRows
 )
 
 // recordList is a concatenation of big-endian records, as in snapshots and in the order file.
@@ -39,9 +28,9 @@ func (l recordList) getRecord(offset int) orderRecord {
 	return orderRecord(binary.BigEndian.Uint64(l[offset:]))
 }
 
-func (l recordList) findRecord(key orderRecord) (orderRecord, bool) {
+func (l recordList) findRecord(query recordQuery) (orderRecord, bool) {
 	for offset := 0; offset < len(l); offset += recordSize {
-		if record := l.getRecord(offset); record^key < recordStep {
+		if record := l.getRecord(offset); query.matchRecord(record) {
 			return record, true
 		}
 	}
@@ -122,12 +111,12 @@ func (t *orderTable) editLog(account uint32) *orderLog {
 	return &t.pages[page].logs[account%orderPageSize]
 }
 
-func (t *orderTable) findRecord(account uint32, generationIndex int, key orderRecord) (orderRecord, bool) {
+func (t *orderTable) findRecord(account uint32, generationIndex int, query recordQuery) (orderRecord, bool) {
 	generation := &t.getLog(account).generations[generationIndex]
-	if generation.stored != nil && generation.stored.filter.mayContain(key) {
-		return t.readGeneration(account, generationIndex).findRecord(key)
+	if generation.stored != nil && generation.stored.filter.mayContain(query.pattern) {
+		return t.readGeneration(account, generationIndex).findRecord(query)
 	}
-	return generation.pending.findRecord(key)
+	return generation.pending.findRecord(query)
 }
 
 // hashGeneration returns the start of a log's chain. Its input never has the 40 bytes of extendDigest's.

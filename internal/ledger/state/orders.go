@@ -33,10 +33,10 @@ func (e *executor) rotateOrders(window ledger.SequenceWindow) {
 	edit.rotationCount, edit.firstNewer, edit.digest = min(edit.rotationCount+1, 2), len(e.orders.added), hashGeneration(older)
 }
 
-func (e *executor) findRecord(edit *orderEdit, key orderRecord) (orderRecord, bool) {
-	record, found := e.orders.added[edit.firstAdded:].findRecord(key)
+func (e *executor) findRecord(edit *orderEdit, query recordQuery) (orderRecord, bool) {
+	record, found := e.orders.added[edit.firstAdded:].findRecord(query)
 	for index := edit.rotationCount; index <= newerGeneration && !found; index++ {
-		record, found = e.state.orders.findRecord(edit.account, index, key)
+		record, found = e.state.orders.findRecord(edit.account, index, query)
 	}
 	return record, found
 }
@@ -46,57 +46,66 @@ func (e *executor) addRecord(edit *orderEdit, record orderRecord) {
 	edit.digest = extendDigest(edit.digest, e.orders.added[len(e.orders.added)-recordSize:])
 }
 
-// recordListStart records that the current transaction starts a list.
-func (e *executor) recordListStart(edit *orderEdit) {
-	e.addRecord(edit, orderRecord(e.peekAccount(edit.account).Sent.Count*recordStep|listStartMarker))
-}
-
-// hasUnknownList reports whether a list started after the first KnownCount sent entries of the current transaction.
-func (e *executor) hasUnknownList(edit *orderEdit) bool {
-	sentCount := e.peekAccount(edit.account).Sent.Count
-	unknownCount := uint64(uint8(sentCount) - e.contents.KnownCount)
-	listEnd := e.orders.added[edit.firstAdded:].findListEnd()
-	for _, generation := range e.state.orders.getLog(edit.account).generations[edit.rotationCount:] {
-		listEnd = max(listEnd, generation.listEnd)
+// findPartRecord returns the low byte of the group record of an earlier execution of part, or of its first group.
+func (e *executor) findPartRecord(edit *orderEdit, part ledger.Part, rows []ledger.Output) (orderRecord, bool) {
+	if part.HasID() {
+		if record, found := e.findRecord(edit, buildIDQuery(part.ID, rows[0])); found {
+			return record.getIDResult(), true
+		}
 	}
-	return listEnd > 0 && sentCount-listEnd < unknownCount
+	record, found := e.findRecord(edit, buildGroupQuery(e.computeGroupKey(part, rows)))
+	return record % recordStep, found
 }
 
-// hasNewPart reports whether the current transaction has a part that is neither a cancellation nor a repeat.
-func (e *executor) hasNewPart(edit *orderEdit) bool {
+func (e *executor) computeGroupKey(part ledger.Part, rows []ledger.Output) orderRecord {
+	return orderRecord(ledger.ComputeFingerprint(part.Tag, e.contents.Payout, rows))
+}
+
+// listParts yields each part of the current transaction and its rows.
+func (e *executor) listParts(yield func(ledger.Part, []ledger.Output) bool) {
 	rows := e.contents.Outputs
 	for _, part := range e.contents.Parts {
-		key := orderRecord(ledger.ComputeFingerprint(part.Tag, e.contents.Payout, rows[:part.RowCount]))
-		if _, isRepeat := e.findRecord(edit, key); !isRepeat && !part.IsCancelled {
-			return true
+		if !yield(part, rows[:part.RowCount]) {
+			return
 		}
 		rows = rows[part.RowCount:]
 	}
-	return false
 }
 
 // executeParts gives each part its recorded result if it has one, and otherwise executes and records it.
 func (e *executor) executeParts() {
-	edit, rows := e.editOrders(), e.contents.Outputs
-	if e.contents.IsListStart && e.hasNewPart(edit) {
-		if e.hasUnknownList(edit) {
-			e.outcomes = append(e.outcomes, slices.Repeat([]ledger.Outcome{ledger.OutcomeStaleCheck}, len(rows))...)
-			return
-		}
-		e.recordListStart(edit)
+	edit := e.editOrders()
+	if e.lacksOrderID(edit) || !e.runCheck(edit) {
+		e.outcomes = append(e.outcomes, slices.Repeat([]ledger.Outcome{ledger.OutcomeStaleCheck}, len(e.contents.Outputs))...)
+		return
 	}
-	for _, part := range e.contents.Parts {
-		key := orderRecord(ledger.ComputeFingerprint(part.Tag, e.contents.Payout, rows[:part.RowCount]))
-		listedPayouts := e.editor.FindListedPayouts(e.contents.Account, rows[:part.RowCount])
-		for group := range slices.Chunk(rows[:part.RowCount], recordRowCount) {
-			if record, found := e.findRecord(edit, key); found {
+	for part, rows := range e.listParts {
+		listedPayouts := e.editor.FindListedPayouts(e.contents.Account, rows)
+		if part.HasID() {
+			e.executeIdentifiedPart(edit, part, rows, listedPayouts)
+			continue
+		}
+		key := e.computeGroupKey(part, rows)
+		for group := range slices.Chunk(rows, recordRowCount) {
+			if record, found := e.findRecord(edit, buildGroupQuery(key)); found {
 				e.repeatRecord(record, len(group))
 			} else {
 				e.addRecord(edit, key|e.executeGroup(group, part.IsCancelled, listedPayouts))
+				e.recordRows(edit, part, group)
 			}
 			key += recordStep
 		}
-		rows = rows[part.RowCount:]
+	}
+}
+
+func (e *executor) executeIdentifiedPart(edit *orderEdit, part ledger.Part, rows []ledger.Output, listedPayouts []*system.Payout) {
+	if record, found := e.findPartRecord(edit, part, rows); found {
+		e.repeatRecord(record, 1)
+	} else if !part.IsCancelled && !part.IsForced && e.hasPaidOtherRow(edit, part, rows[0]) {
+		e.outcomes = append(e.outcomes, ledger.OutcomeOrderConflict)
+	} else {
+		e.addRecord(edit, buildIDRecord(part.ID, rows[0], e.executeGroup(rows, part.IsCancelled, listedPayouts)))
+		e.recordRows(edit, part, rows)
 	}
 }
 

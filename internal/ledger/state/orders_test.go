@@ -82,8 +82,8 @@ func TestPartIsRecognisedAcrossOrderSpanAndMemoryIsBounded(t *testing.T) {
 	for generation := range uint64(2) {
 		commitForEachAccount((2+generation)*ledger.OrderGeneration, byte(3+generation), ledger.OutcomeConfirmed)
 	}
-	if count := f.countRecords(0); count != [...]int{1, 1} {
-		t.Errorf("account 0 has %d records, expected the 2 of the latest generations", count)
+	if count := f.countRecords(0); count != [...]int{2, 2} {
+		t.Errorf("account 0 has %d records, expected a group and a row in each of the latest generations", count)
 	}
 }
 

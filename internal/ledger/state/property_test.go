@@ -33,6 +33,12 @@ func drawTransaction(t *rapid.T, f *fixture) ledger.Transaction {
 	contents.Packed = rapid.Bool().Draw(t, "packed")
 	if contents.Packed && contents.Kind != ledger.KindCancel && rapid.Bool().Draw(t, "hasParts") {
 		contents.Parts = []ledger.Part{{RowCount: len(contents.Outputs), IsCancelled: rapid.IntRange(0, 4).Draw(t, "cancel") == 0}}
+		if contents.Kind == ledger.KindPayment {
+			contents.Check, contents.KnownCount = ledger.Check(rapid.IntRange(0, 3).Draw(t, "check")), uint8(contents.Sequence)
+		}
+		if contents.Kind == ledger.KindPayment && len(contents.Outputs) == 1 {
+			contents.Parts[0].ID[0] = byte(rapid.IntRange(0, 3).Draw(t, "orderID"))
+		}
 	}
 	return f.signUnsigned(contents, deriveKey(findKeyIndex(account.Key)))
 }
@@ -98,8 +104,8 @@ func (m *model) applyTransaction(t *rapid.T, height uint64, executed ledger.Exec
 		entry := ledger.ReceivedEntry{
 			Height: height, Sender: sender, Sequence: executed.Sequence, Amount: output.Amount, IsPayout: executed.Kind == ledger.KindPayout,
 		}
-		if len(rowParts) > 0 && rowParts[row].RowCount == 1 && !entry.IsPayout {
-			entry.HasTag, entry.Tag = true, rowParts[row].Tag
+		if len(rowParts) > 0 {
+			entry.OrderID = rowParts[row].ID
 		}
 		m.addReceived(output.Recipient, entry)
 	}

@@ -119,7 +119,8 @@ func (s *State) isExecutable(item *candidate, minSequence uint64) bool {
 	if s.next.protocol.Format == chain.Format1 {
 		return item.sequence == max(minSequence, window.End) && !item.transaction.IsPacked()
 	}
-	isInFormat := s.next.protocol.Format >= chain.Format3 || !item.transaction.HasParts()
+	format := s.next.protocol.Format
+	isInFormat := format >= chain.Format4 || !item.transaction.HasParts() || format == chain.Format3 && !item.transaction.NeedsFormat4()
 	return isInFormat && item.sequence >= minSequence && window.IsOpen(item.sequence)
 }
 

@@ -25,7 +25,7 @@ func (f *fixture) commitOptionalState() {
 			part := ledger.Part{Tag: ledger.OrderTag{byte(index)}, IsCancelled: index == 2}
 			f.commitBlock(f.signPart(2, sequence, part, buildRows(1, 1)...))
 		}
-		if counts := f.countRecords(2); counts != [...]int{1, 2} {
+		if counts := f.countRecords(2); counts[0] == 0 || counts[1] < 2 {
 			f.t.Fatalf("setup: the generations have %d records, expected some in both", counts)
 		}
 	}

@@ -13,8 +13,9 @@
 //     the record of any earlier execution (ledger.OrderSpan).
 //  4. The limit rises only while every entry of the sent history, from 64 before the order on, is the Book's own.
 //     Otherwise an order that reaches its limit is held.
-//  5. The first transaction of an order with NeedsStart signs the length of Base, and the ledger refuses it if a list
-//     has started since. The other parts wait for its outcome (journal/list-starts.md).
+//  5. Every part of a list signs the length of Base, and the ledger refuses it after a conflicting entry that is newer.
+//     The other parts of an order with NeedsStart wait for the first one's outcome (journal/list-starts.md). A single
+//     payment has an ID instead, under which the ledger pays one row (journal/bug-copies-pay-twice.md).
 //  6. An order that another copy may have entered is first compared with every foreign entry, and is held unless it is
 //     new or the ledger would recognise it (comparison.go).
 //
@@ -77,8 +78,6 @@ type Account struct {
 	// ReplacedEnd is the number of entries that precede a replacement of the account's key, or may if an earlier
 	// release stored the account.
 	ReplacedEnd uint64 `json:"replaced_end,omitempty"`
-	// IsUpgraded is set from the loading of an earlier release's store until a new proof has accounted for every entry.
-	IsUpgraded bool `json:"upgraded,omitempty"`
 	// RerunHeight is the first block whose entries an order with MayBeRerun waits for. The caller advances it.
 	RerunHeight uint64 `json:"rerun_height,omitempty"`
 	// OnlineCount is the clock of Order.LeavesAt, in packets. The caller advances it.
@@ -139,6 +138,9 @@ func Load(
 		if len(order.Seed) == 0 {
 			book.MarkChanged(order)
 			book.assignSeed(order)
+		} else if order.needsID() {
+			book.MarkChanged(order)
+			order.assignID(order.Seed)
 		}
 		book.AddFingerprints(order.ListFingerprints())
 	}
@@ -196,9 +198,6 @@ func (b *Book) SendDirectly(order *Order) {
 	order.IsSentDirectly, order.LeavesAt = true, 0
 	if !wasSent {
 		for _, transaction := range b.ListTransactions(order) {
-			if b.mayHaveOtherTag(order) { // The row is then queued, compared, and signed again or held.
-				b.signTransaction(transaction, b.newCancelContents(transaction.Sequence))
-			}
 			b.sendTransaction(transaction)
 		}
 	}
@@ -212,7 +211,10 @@ func (b *Book) ResolveHeld(order *Order, payAgain bool) {
 		return
 	}
 	b.changeRows(order, StatusHeld, StatusQueued)
+	// A new start makes the ledger check these rows and another copy's unfinished list against each other.
+	order.NeedsStart = order.NeedsStart || order.getCheckOfRows() == ledger.CheckRecipients
 	order.CancelRequested, order.IsUntagged = false, false
+	order.IsForced = len(order.ID) > 0 && (order.HasConflict || b.hasForeignConflict(order))
 	order.IsResolved, order.HasSeenForeign, order.ComparisonEnd = true, true, b.ForeignEnd
 	b.resetLimit(order)
 	if len(order.Rows) == 1 {

@@ -196,7 +196,7 @@ func (m *driftModel) applyOperation() {
 
 func TestCopiesThatDriftApartExecuteEachOrderOnce(t *testing.T) {
 	allocation := ledger.Allocation{{Key: ledger.GetPublicKey(testKey), Balance: 1 << 40}, {}}
-	genesis := &chain.Genesis{Format: chain.Format3, AccountRoot: allocation.ComputeRoot()}
+	genesis := &chain.Genesis{Format: chain.CurrentFormat, AccountRoot: allocation.ComputeRoot()}
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			ledgerState, err := state.NewState(genesis, allocation)

@@ -1,13 +1,14 @@
 package orderbook
 
 import (
+	"bytes"
 	"math"
 	"slices"
 
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
-// The ledger recognises only an order with equal rows, under the same account key, within ledger.OrderSpan. So an order
+// The ledger recognises an order only within ledger.OrderSpan, and only a sale under another account key. So an order
 // that another copy may have entered is compared with all foreign entries, of any age, before it is signed.
 
 const (
@@ -37,14 +38,7 @@ func (b *Book) requireComparison(order *Order) {
 
 // awaitsComparison also covers proven entries after Base that are too many to be the Book's own.
 func (b *Book) awaitsComparison(order *Order) bool {
-	return order.ComparisonEnd > 0 || b.IsUpgraded && order.IsSentByPhone() && deriveSaleSeed(order.Key) != nil ||
-		!order.HasSeenForeign && order.needsComparison() && b.countUnexplained() > len(b.Transactions)
-}
-
-// mayHaveOtherTag reports whether a copy that runs version 0.3.0 may have paid the sale of order. That version derives
-// the tag from the account's key, so the ledger would take the order for a new one.
-func (b *Book) mayHaveOtherTag(order *Order) bool {
-	return deriveSaleSeed(order.Key) != nil && (b.awaitsComparison(order) || order.IsLimitFixed && order.Limit == 0)
+	return order.ComparisonEnd > 0 || !order.HasSeenForeign && order.needsComparison() && b.countUnexplained() > len(b.Transactions)
 }
 
 // NeedsUnread reports whether rows that the phone is to send wait for unread entries.
@@ -134,18 +128,12 @@ func (b *Book) computeUnknownLimit(order *Order) uint64 {
 // computeForeignLimit returns the highest sequence number with which no entry of Foreign makes order a second
 // payment: math.MaxUint64 if none concerns it, and 0 if the ledger would not recognise one that may.
 func (b *Book) computeForeignLimit(order *Order) uint64 {
-	tags, recipients, rows := map[string]bool{}, map[uint32]bool{}, map[ledger.Output]bool{}
-	for _, span := range order.listParts() {
-		for _, seed := range [][]byte{order.Seed, b.deriveSeed(order.Key, 0)} {
-			tag := computeTag(seed, span)
-			tags[string(tag[:])] = true
-		}
-	}
+	identity, recipients, rows := b.buildIdentity(order), map[uint32]bool{}, map[ledger.Output]bool{}
 	for _, row := range order.ListOutputs(0, len(order.Rows)) {
 		recipients[row.Recipient], rows[row] = true, true
 	}
 	isKeyChosen := !order.IsKeyNew && order.SaleID == ""
-	fingerprints, limit := order.ListFingerprints(), uint64(math.MaxUint64)
+	hasSaleOrderID, limit := deriveSaleOrderID(order.Key) != nil, uint64(math.MaxUint64)
 	for _, entry := range b.Foreign {
 		if entry.Index < order.FirstCompared {
 			continue
@@ -155,15 +143,16 @@ func (b *Book) computeForeignLimit(order *Order) uint64 {
 		}
 		mayBeSale := order.SaleID != "" && !entry.IsOtherSale
 		for _, part := range entry.Parts {
-			if tags[string(part.Tag)] {
-				if !slices.Contains(fingerprints, part.Fingerprint) {
+			if identity.hasKey(part) {
+				if identity.findPart(part) < 0 {
 					return 0
 				}
 				limit = min(limit, entry.Sequence+ledger.OrderSpan)
 				continue
 			}
 			mayHaveKey := isKeyChosen && (len(part.Tag) == 0 || entry.Index < b.KeyStart)
-			mayHaveSale := mayBeSale && (len(part.Tag) == 0 || entry.Index < min(b.ReplacedEnd, b.KeyStart))
+			isComparable := len(part.Tag) > 0 && entry.Index >= b.KeyStart || len(part.ID) > 0 && hasSaleOrderID
+			mayHaveSale := mayBeSale && !isComparable
 			for index, row := range part.Rows {
 				isRepeated := order.isNewList() && len(part.Rows) > 1 || (order.isNewList() || order.MayBeRerun) && rows[row]
 				if recipients[row.Recipient] && (mayHaveKey || mayHaveSale && rows[row] || isRepeated && isPaid(part.Outcomes[index])) {
@@ -173,6 +162,52 @@ func (b *Book) computeForeignLimit(order *Order) uint64 {
 		}
 	}
 	return limit
+}
+
+// orderIdentity recognises the parts that other copies have signed for an order, as the ledger does.
+type orderIdentity struct {
+	order        *Order
+	tags         map[string]bool
+	fingerprints []ledger.Fingerprint
+}
+
+func (b *Book) buildIdentity(order *Order) orderIdentity {
+	identity := orderIdentity{order, map[string]bool{}, order.ListFingerprints()}
+	for _, span := range order.listParts() {
+		for _, seed := range [][]byte{order.Seed, b.deriveSeed(order.Key, 0)} {
+			tag := computeTag(seed, span)
+			identity.tags[string(tag[:])] = true
+		}
+	}
+	return identity
+}
+
+// hasKey reports whether part was signed for the order's key, whatever its rows.
+func (i orderIdentity) hasKey(part ForeignPart) bool {
+	if len(part.ID) > 0 && len(i.order.ID) > 0 {
+		return bytes.Equal(part.ID, i.order.ID)
+	}
+	return i.tags[string(part.Tag)]
+}
+
+// findPart returns the index of the order's part that equals part, or -1.
+func (i orderIdentity) findPart(part ForeignPart) int {
+	if len(part.ID) == 0 || len(i.order.ID) == 0 {
+		return slices.Index(i.fingerprints, part.Fingerprint)
+	}
+	if i.hasKey(part) && slices.Equal(part.Rows, i.order.ListOutputs(0, 1)) {
+		return 0
+	}
+	return -1
+}
+
+// hasForeignConflict reports whether an entry of Foreign has paid other rows under the key of order.
+func (b *Book) hasForeignConflict(order *Order) bool {
+	identity := b.buildIdentity(order)
+	isConflict := func(part ForeignPart) bool {
+		return identity.hasKey(part) && identity.findPart(part) < 0 && slices.ContainsFunc(part.Outcomes, isPaid)
+	}
+	return slices.ContainsFunc(b.Foreign, func(entry *ForeignEntry) bool { return slices.ContainsFunc(entry.Parts, isConflict) })
 }
 
 // markOtherSales keeps the entries with the row of a resolved sale from holding later ones, since equal purchases recur.
@@ -188,10 +223,10 @@ func (b *Book) markOtherSales(order *Order) {
 // adoptForeignOutcomes gives each queued part that a foreign entry has executed the outcomes of a repeat, which the
 // ledger may no longer give it.
 func (b *Book) adoptForeignOutcomes(order *Order) {
-	fingerprints, outcomes := order.ListFingerprints(), map[int]ledger.Outcome{}
+	identity, outcomes := b.buildIdentity(order), map[int]ledger.Outcome{}
 	for _, entry := range b.Foreign {
 		for _, part := range entry.Parts {
-			partIndex := slices.Index(fingerprints, part.Fingerprint)
+			partIndex := identity.findPart(part)
 			if partIndex < 0 {
 				continue
 			}

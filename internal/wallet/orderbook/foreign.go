@@ -33,6 +33,7 @@ type ForeignEntry struct {
 // ForeignPart is a part of a ForeignEntry, or all rows of a transaction without tags.
 type ForeignPart struct {
 	Tag         []byte             `json:"tag,omitempty"`
+	ID          []byte             `json:"order_id,omitempty"`
 	Fingerprint ledger.Fingerprint `json:"fingerprint,omitempty"`
 	Rows        []ledger.Output    `json:"rows"`
 	Outcomes    []ledger.Outcome   `json:"outcomes"`
@@ -149,10 +150,12 @@ func (b *Book) addForeign(index uint64, entry *ledger.SentEntry) {
 		if index < b.KeyStart && b.isSignedByKey(entry, &contents) {
 			b.KeyStart = index
 		}
-		if len(contents.Outputs) == 0 || outcomes[0] == ledger.OutcomeStaleCheck {
+		isRefused := func(part ForeignPart) bool {
+			return len(part.Rows) == 0 || part.Outcomes[0] == ledger.OutcomeStaleCheck || part.Outcomes[0] == ledger.OutcomeOrderConflict
+		}
+		if foreign.Parts = slices.DeleteFunc(splitForeignParts(&contents, outcomes), isRefused); len(foreign.Parts) == 0 {
 			return
 		}
-		foreign.Parts = splitForeignParts(&contents, outcomes)
 	}
 	foreign.IsWithheld = len(foreign.Parts) == 0 && !entry.IsFormat1
 	b.Foreign, b.changes.Foreign = append(b.Foreign, foreign), append(b.changes.Foreign, foreign)
@@ -166,7 +169,11 @@ func splitForeignParts(contents *ledger.UnsignedTransaction, outcomes []ledger.O
 	for _, part := range contents.Parts {
 		count := part.RowCount
 		fingerprint := ledger.ComputeFingerprint(part.Tag, contents.Payout, rows[:count])
-		parts = append(parts, ForeignPart{part.Tag[:], fingerprint, rows[:count], outcomes[:count]})
+		foreign := ForeignPart{Tag: part.Tag[:], Fingerprint: fingerprint, Rows: rows[:count], Outcomes: outcomes[:count]}
+		if part.HasID() {
+			foreign.ID = part.ID[:]
+		}
+		parts = append(parts, foreign)
 		rows, outcomes = rows[count:], outcomes[count:]
 	}
 	return parts
@@ -179,7 +186,7 @@ func (b *Book) isSignedByKey(entry *ledger.SentEntry, contents *ledger.UnsignedT
 		return false
 	}
 	var laterParts []ledger.Fingerprint
-	if contents.IsListStart {
+	if contents.Check == ledger.CheckListStart {
 		later := slices.DeleteFunc(slices.Clone(b.Foreign), func(other *ForeignEntry) bool {
 			return other.Sequence <= entry.Sequence || other.Sequence > entry.Sequence+ledger.OrderSpan || len(other.Parts) == 0
 		})

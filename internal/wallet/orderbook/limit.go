@@ -79,13 +79,14 @@ func (b *Book) awaitsStart(order *Order) bool {
 
 // fixLimit must precede the move of Base over a foreign entry, which may have executed order.
 func (b *Book) fixLimit(order *Order) {
-	if order.IsLimitFixed {
+	// ResolveHeld clears IsUntagged, but confirms only the entries before it.
+	isHeld := order.IsUntagged || order.getCheck() >= ledger.CheckRecipients
+	if order.IsLimitFixed && (!isHeld || order.Limit == 0) {
 		return
 	}
 	b.MarkChanged(order)
 	order.Limit, order.IsLimitFixed, order.needsWindowAdvance = b.getLimit(order), true, false
-	// ResolveHeld clears IsUntagged, but confirms only the entries before it.
-	if order.IsUntagged || order.startsList() {
+	if isHeld {
 		order.Limit = 0
 	}
 }

@@ -15,7 +15,7 @@ import (
 // newListModel returns two copies of a book whose sequence numbers are offset by uncarried codes.
 func newListModel(t *testing.T, codeCount int) *driftModel {
 	allocation := ledger.Allocation{{Key: ledger.GetPublicKey(testKey), Balance: 1 << 40}, {}}
-	genesis := &chain.Genesis{Format: chain.Format3, AccountRoot: allocation.ComputeRoot()}
+	genesis := &chain.Genesis{Format: chain.CurrentFormat, AccountRoot: allocation.ComputeRoot()}
 	ledgerState, err := state.NewState(genesis, allocation)
 	requireNoError(t, err)
 	m := &driftModel{t: t, state: ledgerState}

@@ -8,6 +8,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
@@ -84,6 +85,12 @@ type Order struct {
 
 	// Seed determines the tags. It is stored so that it outlasts a replacement of the account's key.
 	Seed []byte `json:"seed,omitempty"`
+	// ID is the ledger.OrderID of a payment of one row, and is stored for the same reason.
+	ID []byte `json:"order_id,omitempty"`
+	// HasConflict is set once the ledger has refused the order, because it has paid another row. IsForced is set once
+	// the user has chosen to pay it nevertheless.
+	HasConflict bool `json:"conflict,omitempty"`
+	IsForced    bool `json:"forced,omitempty"`
 	// Limit is the highest sequence number for the order. Unless IsLimitFixed, it rises with Account.Base.
 	Limit        uint64 `json:"limit,omitempty"`
 	IsLimitFixed bool   `json:"limit_fixed,omitempty"`
@@ -92,6 +99,8 @@ type Order struct {
 	IsUntagged bool `json:"untagged,omitempty"`
 	// NeedsStart marks an order that is signed only as a ledger list start, until the ledger has accepted one.
 	NeedsStart bool `json:"needs_start,omitempty"`
+	// HasStarted is set once the ledger has accepted one.
+	HasStarted bool `json:"started,omitempty"`
 	// IsKeyNew marks a Key that no other copy can have entered. IsRepeat marks an order with NeedsStart whose accounts
 	// the user knows to have been paid before.
 	IsKeyNew bool `json:"new_key,omitempty"`
@@ -175,8 +184,31 @@ func (o *Order) IsSentByPhone() bool { return !o.IsCarried || o.IsSentDirectly |
 // NeedsCode reports whether the order waits for SignCode.
 func (o *Order) NeedsCode() bool { return !o.IsSentByPhone() && o.HasRow(StatusQueued) }
 
-// startsList reports whether the order's next transaction has IsListStart. A payout pays no row twice without it.
+// startsList reports whether the order's next transaction has ledger.CheckListStart. A payout pays no row twice without it.
 func (o *Order) startsList() bool { return o.NeedsStart && !o.CancelRequested && len(o.PayoutID) == 0 }
+
+// getCheck returns the check of the order's next transaction. A single payment has none, since its known count would
+// show whether it was signed offline. Its ID serves instead.
+func (o *Order) getCheck() ledger.Check {
+	switch {
+	case o.CancelRequested:
+		return ledger.CheckNone
+	case o.startsList():
+		return ledger.CheckListStart
+	}
+	return o.getCheckOfRows()
+}
+
+// getCheckOfRows is getCheck for a transaction that is neither a cancellation nor a list start.
+func (o *Order) getCheckOfRows() ledger.Check {
+	switch {
+	case len(o.PayoutID) > 0 || len(o.Rows) == 1:
+		return ledger.CheckNone
+	case o.IsUntagged || o.HasStarted:
+		return ledger.CheckRecipients
+	}
+	return ledger.CheckTags
+}
 
 // IsUnstarted reports whether the phone is to send the order, and every row is queued.
 func (o *Order) IsUnstarted() bool {
@@ -225,7 +257,9 @@ func (o *Order) listParts() []Span {
 		outputs := o.ListOutputs(firstRow, min(len(o.Rows)-firstRow, ledger.MaxTaggedRows))
 		rowCount := 1 + sort.Search(len(outputs)-1, func(index int) bool {
 			contents := o.newContents(ledger.MaxAccounts-1, longestSequence)
-			contents.IsListStart = contents.Kind == ledger.KindPayment
+			if contents.Kind == ledger.KindPayment {
+				contents.Check = ledger.CheckListStart
+			}
 			contents.Outputs, contents.Parts = outputs[:index+2], []ledger.Part{{RowCount: index + 2}}
 			return contents.ComputeSize() > maxPartSize
 		})
@@ -278,14 +312,28 @@ func (b *Book) deriveSeed(key string, attempt uint64) []byte {
 	return hash.Sum(nil)[:seedSize]
 }
 
+func (o *Order) needsID() bool { return len(o.Rows) == 1 && len(o.PayoutID) == 0 && len(o.ID) == 0 }
+
+// assignID derives the ID from a sale's ID, so that it is equal under every key of the account, or else from seed.
+func (o *Order) assignID(seed []byte) {
+	if o.ID = deriveSaleOrderID(o.Key); o.ID == nil {
+		o.ID = hashToOrderID(seed)
+	}
+}
+
+func hashToOrderID(data []byte) []byte {
+	digest := chain.ComputeHash("order id", data)
+	return digest[:len(ledger.OrderID{})]
+}
+
 // assignSeed derives the seed from the account's secret and the idempotency key. Two orders with equal rows have
-// equal tags once in 2^24 times, and the ledger would take the second for a repeat, so that one takes the next seed.
+// equal tags once in 2^24 times, and the ledger could take the second for a repeat, so that one takes the next seed.
 func (b *Book) assignSeed(order *Order) {
+	if order.needsID() {
+		order.assignID(b.deriveSeed(order.Key, 0))
+	}
 	for attempt := uint64(0); ; attempt++ {
 		order.Seed = b.deriveSeed(order.Key, attempt)
-		if seed := deriveSaleSeed(order.Key); seed != nil && attempt == 0 {
-			order.Seed = seed
-		}
 		fingerprints := order.ListFingerprints()
 		isKnown := func(fingerprint ledger.Fingerprint) bool {
 			_, found := b.fingerprints[fingerprint]

@@ -2,7 +2,10 @@ package orderbook
 
 import (
 	"bytes"
+	"crypto/ed25519"
+	"crypto/hmac"
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/hex"
 	"strings"
 
@@ -10,40 +13,62 @@ import (
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
-// An order whose key is a sale's ID takes its tag from that ID alone. The seller then recognises the payment, and the
-// ledger recognises the order under any key of the buyer. The ID ends with a checksum, so that no other key, and no
-// sale of an earlier release, gets such a tag.
+// An order whose key is a sale's ID takes its ledger.OrderID from that ID alone. The seller then recognises the payment,
+// and the ledger recognises the order under any key of the buyer. A sale's ID is
+//
+//	random (5 B) ‖ MAC of those (2 B) ‖ random (5 B) ‖ checksum (4 B)
+//
+// and its first 7 bytes are the order ID. The MAC tells every copy of the seller's wallet, and nobody else, that a
+// payment is for a sale. The checksum keeps other keys from passing for a sale's ID.
 
 const (
 	// SaleKeyPrefix may precede a sale's ID in an order's key.
 	SaleKeyPrefix = "sale-"
 
-	saleRandomSize, saleChecksumSize = 12, 4
+	saleMACOffset, saleChecksumOffset, saleIDSize = 5, 12, 16
 )
 
-func appendSaleChecksum(random []byte) []byte {
-	checksum := chain.ComputeHash("sale id", random)
-	return append(random[:saleRandomSize:saleRandomSize], checksum[:saleChecksumSize]...)
+func appendSaleChecksum(prefix []byte) []byte {
+	checksum := chain.ComputeHash("sale id", prefix)
+	return append(prefix[:saleChecksumOffset:saleChecksumOffset], checksum[:saleIDSize-saleChecksumOffset]...)
+}
+
+func computeSaleMAC(sellerKey ed25519.PrivateKey, id []byte) []byte {
+	hash := hmac.New(sha256.New, sellerKey.Seed())
+	hash.Write(append([]byte("mxl-sale-mac"), id[:saleMACOffset]...))
+	return hash.Sum(nil)[:len(ledger.OrderID{})-saleMACOffset]
 }
 
 // GenerateSaleID returns 32 hexadecimal digits.
-func GenerateSaleID() string {
-	random := make([]byte, saleRandomSize)
-	_, _ = rand.Read(random) // Documented never to return an error.
-	return hex.EncodeToString(appendSaleChecksum(random))
+func GenerateSaleID(sellerKey ed25519.PrivateKey) string {
+	id := make([]byte, saleChecksumOffset)
+	_, _ = rand.Read(id) // Documented never to return an error.
+	copy(id[saleMACOffset:], computeSaleMAC(sellerKey, id))
+	return hex.EncodeToString(appendSaleChecksum(id))
 }
 
-// deriveSaleSeed returns nil unless key is a result of GenerateSaleID, with or without SaleKeyPrefix.
-func deriveSaleSeed(key string) []byte {
-	id, err := hex.DecodeString(strings.TrimPrefix(key, SaleKeyPrefix))
-	if err != nil || len(id) < saleRandomSize || !bytes.Equal(id, appendSaleChecksum(id[:saleRandomSize])) {
-		return nil
+// IsSaleOf reports whether id is that of a result of GenerateSaleID(sellerKey). Another passes once in 65,536 times.
+func IsSaleOf(sellerKey ed25519.PrivateKey, id ledger.OrderID) bool {
+	return bytes.Equal(id[saleMACOffset:], computeSaleMAC(sellerKey, id[:]))
+}
+
+func hasSaleChecksum(saleID string) bool {
+	id, err := hex.DecodeString(saleID)
+	return err == nil && len(id) == saleIDSize && bytes.Equal(id, appendSaleChecksum(id[:saleChecksumOffset]))
+}
+
+// deriveSaleOrderID returns nil unless key is a result of GenerateSaleID, or SaleKeyPrefix and any sale's ID.
+func deriveSaleOrderID(key string) []byte {
+	saleID, hasPrefix := strings.CutPrefix(key, SaleKeyPrefix)
+	id, err := hex.DecodeString(saleID)
+	switch {
+	case hasSaleChecksum(saleID):
+		return id[:len(ledger.OrderID{})]
+	case hasPrefix && err == nil && len(id) == saleIDSize:
+		return hashToOrderID(id)
 	}
-	return id
+	return nil
 }
 
-// DeriveSaleTag returns the tag of the sale's payments, and whether it has one.
-func DeriveSaleTag(saleID string) (ledger.OrderTag, bool) {
-	order := Order{Seed: deriveSaleSeed(saleID)}
-	return order.getTag(Span{}), order.Seed != nil
-}
+// DeriveSaleOrderID returns the ledger.OrderID of the sale's payments, or nil if saleID is malformed.
+func DeriveSaleOrderID(saleID string) []byte { return deriveSaleOrderID(SaleKeyPrefix + saleID) }

@@ -123,7 +123,7 @@ func (o *Order) delayAfter(packet uint64) {
 // finishCheck follows a proof that leaves no entry unexplained. An order that is still past its limit then has more
 // than limitDistance unused codes before it, and only an executed transaction changes that.
 func (b *Book) finishCheck() {
-	b.FirstUnchecked, b.IsUpgraded = 0, false
+	b.FirstUnchecked = 0
 	// A cancelled transaction of an earlier release can still queue rows, which complete a part.
 	b.NeedsCheck = slices.ContainsFunc(b.Transactions, func(transaction *Transaction) bool {
 		return b.isSentByPhone(transaction) && !transaction.Signed.HasParts()
@@ -179,30 +179,38 @@ func (b *Book) settleEntry(proof *Proof, offset int, result *Result) {
 	case outcomes[0] == ledger.OutcomeStaleCheck:
 		b.releaseRefused(proof.Packet, transaction)
 	default:
-		b.applyOutcomes(transaction, version, outcomes, proof.Time)
+		b.applyOutcomes(proof, transaction, version, outcomes)
 		b.removeTransaction(proof.Packet, transaction)
 		result.Executions = append(result.Executions, Execution{offset, version, outcomes})
 	}
 }
 
 func (b *Book) applyOutcomes(
-	transaction *Transaction, version ledger.Transaction, outcomes []ledger.Outcome, at time.Time,
+	proof *Proof, transaction *Transaction, version ledger.Transaction, outcomes []ledger.Outcome,
 ) {
 	id := version.ComputeID().String()
 	var previous *Order
 	b.updateRows(transaction, func(order *Order, row *Row, outputIndex int) {
+		if outcomes[outputIndex] == ledger.OutcomeOrderConflict {
+			row.Status, row.TransactionID, order.Code, order.HasConflict = StatusHeld, "", "", true
+			if order.CancelRequested {
+				row.Status = StatusQueued
+				order.delayAfter(proof.Packet)
+			}
+			return
+		}
 		if order != previous && outputIndex > 0 {
 			if order.FirstOutputs == nil {
 				order.FirstOutputs = make(map[string]int)
 			}
 			order.FirstOutputs[id] = outputIndex
 		}
-		previous, order.FinalAt = order, at
+		previous, order.FinalAt = order, proof.Time
 		row.TransactionID = id
 		row.setOutcome(outcomes[outputIndex])
 		// A repeat is not checked, and the order may differ from the other copy's in its later parts.
 		if version.IsListStart() && row.Outcome.IsFirstExecution() {
-			order.NeedsStart = false
+			order.NeedsStart, order.HasStarted = false, true
 		}
 	})
 }
@@ -225,10 +233,15 @@ func (b *Book) releaseRows(packet uint64, transaction *Transaction) {
 	b.removeTransaction(packet, transaction)
 }
 
-// releaseRefused queues the rows of a refused list start for a new check. That holds them if the other list is another
-// copy's, even after ResolveHeld, which has confirmed only the entries before it.
+// releaseRefused queues the rows of a refused transaction for a new check or comparison. That holds them if the
+// conflicting entry is another copy's, even after ResolveHeld, which has confirmed only the entries before it.
 func (b *Book) releaseRefused(packet uint64, transaction *Transaction) {
 	b.updateRows(transaction, func(order *Order, _ *Row, _ int) {
+		if !order.IsUntagged && !order.HasStarted && !order.NeedsStart {
+			order.HasSeenForeign, order.IsResolved = false, false
+			b.requireComparison(order)
+			return
+		}
 		order.IsUntagged = true
 		if order.IsLimitFixed {
 			order.Limit = 0

@@ -143,14 +143,13 @@ func (b *Book) planTransactions(packet uint64, freeBytes int, mayMerge bool) (pl
 			continue
 		}
 		for _, span := range order.listQueuedSpans() {
-			isMerged := (mayMerge || last.IsListStart) && len(planned) > 0 && canMerge(&last, order, span)
+			isMerged := (mayMerge || last.Check == ledger.CheckListStart) && len(planned) > 0 && canMerge(&last, order, span)
 			if order.startsList() && hasStart && !isMerged {
 				break // The ledger would refuse a second list start.
 			}
 			if !isMerged {
 				last = order.newContents(b.Number, b.NextSequence+uint64(len(planned)))
-				last.IsListStart = order.startsList()
-				freeBytes, hasStart = freeBytes-lastSize, hasStart || last.IsListStart
+				freeBytes, hasStart = freeBytes-lastSize, hasStart || order.startsList()
 			}
 			if b.isBlocked(order, last.Sequence) {
 				return planned, false
@@ -165,7 +164,7 @@ func (b *Book) planTransactions(packet uint64, freeBytes int, mayMerge bool) (pl
 			}
 			transaction := planned[len(planned)-1]
 			transaction.Spans = append(transaction.Spans, span)
-			if last.IsListStart {
+			if order.startsList() {
 				break // The other parts wait for its outcome.
 			}
 		}
@@ -176,12 +175,16 @@ func (b *Book) planTransactions(packet uint64, freeBytes int, mayMerge bool) (pl
 func canMerge(contents *ledger.UnsignedTransaction, order *Order, span Span) bool {
 	other := order.newContents(0, 0)
 	hasRoom := len(contents.Parts) < ledger.MaxParts && len(contents.Outputs)+span.RowCount <= ledger.MaxTaggedRows
-	isSameKind := contents.Kind == other.Kind && contents.IsListStart == order.startsList()
+	// Any order may share ledger.CheckTags, which an own payment fails only by a collision.
+	isSameCheck := max(contents.Check, ledger.CheckTags) == max(order.getCheck(), ledger.CheckTags)
+	isSameKind := contents.Kind == other.Kind && isSameCheck
 	return hasRoom && isSameKind && contents.Payout == other.Payout
 }
 
 func addPart(contents *ledger.UnsignedTransaction, order *Order, span Span) {
-	part := ledger.Part{Tag: order.getTag(span), RowCount: span.RowCount, IsCancelled: order.CancelRequested}
+	part := ledger.Part{Tag: order.getTag(span), RowCount: span.RowCount, IsCancelled: order.CancelRequested, IsForced: order.IsForced}
+	copy(part.ID[:], order.ID)
+	contents.Check = max(contents.Check, order.getCheck())
 	contents.Outputs = append(contents.Outputs, order.ListOutputs(span.FirstRow, span.RowCount)...)
 	contents.Parts = append(contents.Parts, part)
 }
@@ -231,9 +234,7 @@ func (b *Book) EncodeCancelCode(order *Order) string {
 func (b *Book) addTransaction(transaction *Transaction, knownCount uint64) {
 	b.Transactions, b.NextSequence = append(b.Transactions, transaction), transaction.Sequence+1
 	contents := b.buildContents(transaction)
-	if b.findOrder(transaction.Spans[0].Order).startsList() {
-		contents.IsListStart, contents.KnownCount = true, uint8(knownCount)
-	}
+	contents.KnownCount = uint8(knownCount)
 	b.signTransaction(transaction, contents)
 }
 
@@ -241,7 +242,10 @@ func (b *Book) addTransaction(transaction *Transaction, knownCount uint64) {
 func (b *Book) replaceTransaction(transaction *Transaction) {
 	contents, first := b.buildContents(transaction), b.findOrder(transaction.Spans[0].Order)
 	signed, _ := transaction.Signed.Decode() // checkTransaction has decoded it.
-	contents.IsListStart, contents.KnownCount = signed.IsListStart, signed.KnownCount
+	contents.Check, contents.KnownCount = signed.Check, signed.KnownCount
+	for index, part := range signed.Parts {
+		contents.Parts[index].ID = part.ID // A transaction of version 0.3.0 may have no room for them.
+	}
 	isLoneCode := first.IsCarried && !first.IsLimitFixed && transaction.CountRows() == 1 &&
 		transaction.Sequence <= b.getLimit(first)
 	if !transaction.Signed.HasParts() && !isLoneCode {
@@ -258,7 +262,7 @@ func (b *Book) signTransaction(transaction *Transaction, contents *ledger.Unsign
 	var commitment []byte
 	if isCode {
 		commitment, _ = hex.DecodeString(first.SaleID) // The caller of AddOrder validates it.
-	} else if contents.IsListStart {
+	} else if contents.Check == ledger.CheckListStart {
 		commitment = b.hashLaterParts(transaction)
 	}
 	signed, opening := b.signContents(contents, commitment)

@@ -1,0 +1,192 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/ledger"
+)
+
+// The copy's sequence number is still open, so nothing tells it of the other payment before it signs.
+func TestCopyWithoutACollisionDoesNotPayAKeyAtAnotherAmount(t *testing.T) {
+	runWithOlderCopy(t, func(phone *testPhone) { phone.payAndConfirm("invoice", newOutput(2, 100)) }, func(phone *testPhone) {
+		phone.pay("invoice", newOutput(2, 110))
+		phone.n.Require(phone.n.checkSpent(100, 210))
+	})
+}
+
+func TestRequestIsPaidOnceAfterAKeyReplacementAndARestore(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		paySale := func(phone *testPhone) {
+			phone.readHistory().signCode("sale", newOutput(1, 5), strings.Repeat("aa", saleIDSize))
+			phone.sendDirectly("sale")
+			time.Sleep(settleTimeout)
+		}
+		paySale(n.connectPhone(0, lossless))
+		phone := n.replaceKey()
+		phone.config.Credentials.IsSeedGenerated = false
+		paySale(phone.restore(new(MemoryStore)))
+		n.Require(n.checkSpent(5, 10))
+	})
+}
+
+func TestListDoesNotRepeatAnotherCopysPaymentAfterItsCheck(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		other, phone := n.openOfflinePhone(0), n.connectPhone(0, lossless)
+		other.signCode("uncarried", newOutput(1, 9), "")
+		other.signCode("row", newOutput(10, 5), "")
+		_, err := phone.Pay(Order{Key: "list", Outputs: buildList(2, 5), HasRandomKey: true})
+		n.Require(err)
+		n.WaitUntil("the check", recoveryTimeout, func() bool { return phone.GetBalance().Known })
+		n.Update(func() { n.Validators[0].IsCensoring = true })
+		phone.waitForStatus("list", StatusSent, recoveryTimeout)
+		n.execute(other.listSigned()[1])
+		n.Update(func() { n.Validators[0].IsCensoring = false })
+		time.Sleep(recoveryTimeout)
+		var violation error
+		if n.countCredits()[ledger.Output{Recipient: 10, Amount: 5}] > 1 {
+			violation = errors.New("the list has paid the row that the other copy had paid")
+		}
+		n.Require(violation)
+	})
+}
+
+func TestNewOrderWithTheTagOfAnotherCopysIsPaid(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		deriver, keysByTag := n.openOfflinePhone(0), map[ledger.OrderTag]string{}
+		for number := uint64(1); ; number++ {
+			if number%32 == 0 {
+				deriver.restore(new(MemoryStore)) // Few open orders keep the search fast.
+			}
+			key := fmt.Sprint(number)
+			deriver.signCode(key, newOutput(1, number), "")
+			signed := deriver.listSigned()
+			contents, err := signed[len(signed)-1].Decode()
+			n.Require(err)
+			if firstKey, found := keysByTag[contents.Parts[0].Tag]; found {
+				n.connectPhone(0, lossless).payAndConfirm(firstKey, newOutput(2, 100))
+				n.restoreFromPhrase(0).pay(key, newOutput(2, 100))
+				n.Require(n.checkSpent(200, 100))
+				return
+			}
+			keysByTag[contents.Parts[0].Tag] = key
+		}
+	})
+}
+
+func TestCodeOfVersion3DoesNotPayASaleAfterAnUpgradedCopy(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		saleID, phone := generateSaleID(), n.connectPhone(0, lossless)
+		phone.signCode(saleID, newOutput(1, 5), saleID)
+		phone.sendDirectly(saleID)
+		phone.waitForStatus(saleID, StatusConfirmed, recoveryTimeout)
+		n.execute(n.signSaleAsVersion3(saleID))
+		n.Require(n.checkSpent(5, 10))
+	})
+}
+
+// The control has few enough transactions for the restored wallet to read them before it releases the order.
+func TestResolvingWithALongUnreadHistoryStopsAnotherCopysList(t *testing.T) {
+	for name, batchCount := range map[string]int{"control": 1, "unread": 11} {
+		t.Run(name, func(t *testing.T) {
+			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+				original, list := n.connectPhone(0, lossless), append(buildList(240, 1), buildList(110, 2)...)
+				const batchSize = 32
+				for batch := range batchCount {
+					for index := range batchSize {
+						original.signCode(fmt.Sprint(batch, index), newOutput(1, 1), "")
+					}
+					signed := original.listSigned()
+					n.execute(signed[len(signed)-batchSize:]...)
+					original.checkBalance()
+				}
+				_, err := original.Pay(Order{Key: "week", Outputs: list, HasRandomKey: true})
+				n.Require(err)
+				n.WaitUntil("the list has started", recoveryTimeout, func() bool { return len(n.ListExecuted(0)) > batchCount*batchSize })
+				time.Sleep(slotLength / 2)
+				n.Update(func() { n.Validators[0].IsCensoring = true })
+				n.WaitUntil("every part is signed", recoveryTimeout, func() bool {
+					payment, err := original.GetPayment("week")
+					return err == nil && payment.Rows[349].TransactionID != ""
+				})
+				n.Require(original.Close())
+				n.Update(func() { n.Validators[0].IsCensoring = false })
+
+				restored := n.restoreFromPhrase(0)
+				_, err = restored.Pay(Order{Key: "week", Outputs: list[330:], HasRandomKey: true})
+				n.Require(err)
+				restored.payHeldAgain("week")
+				restored.waitForStatus("week", StatusConfirmed, recoveryTimeout)
+				lastRow := ledger.Output{Recipient: 119, Amount: 2}
+				if count := n.countCredits()[lastRow]; count != 1 {
+					n.t.Fatalf("the last row is paid %d times before the original reconnects, expected 1", count)
+				}
+				original.start()
+				time.Sleep(recoveryTimeout)
+				var violation error
+				if count := n.countCredits()[lastRow]; count == 2 {
+					violation = errors.New("both copies have paid the last row")
+				} else if count != 1 {
+					n.t.Fatalf("the last row is paid %d times, expected 1 or 2", count)
+				}
+				n.Require(violation)
+			})
+		})
+	}
+}
+
+func TestUpgradedBackupDoesNotCancelASaleThatVersion3Paid(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		saleID := generateSaleID()
+		time.Sleep(2 * slotLength)
+		n.execute(n.signSaleAsVersion3(saleID))
+		phone := n.openUpgradedBackup()
+		phone.signCode(saleID, newOutput(1, 5), saleID)
+		phone.requestCancel(saleID)
+		time.Sleep(recoveryTimeout)
+		n.ExpectSpent(0, 5)
+		payment, err := phone.GetPayment(saleID)
+		n.Require(err)
+		var violation error
+		if payment.Status == StatusCancelled {
+			violation = errors.New("the sale is cancelled, although version 0.3.0 has paid it")
+		} else if payment.Status != StatusHeld && payment.Status != StatusConfirmed {
+			n.t.Fatalf("the sale is %s, expected held, confirmed or cancelled", payment.Status)
+		}
+		n.Require(violation)
+	})
+}
+
+// The other copy's payment reaches the ledger first, and the user then chooses to pay the second amount as well.
+func TestOrderThatConflictsInTheLedgerIsHeldUntilResolved(t *testing.T) {
+	for name, resolve := range map[string]func(*testPhone){
+		"paid": func(phone *testPhone) {
+			phone.payHeldAgain("invoice")
+			phone.waitForStatus("invoice", StatusConfirmed, recoveryTimeout)
+			phone.n.ExpectSpent(0, 210)
+		},
+		"dismissed": func(phone *testPhone) {
+			_, err := phone.ResolveHeld("invoice", false)
+			phone.n.Require(errors.Join(err, phone.n.checkSpent(100, 210)))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithOlderCopy(t, func(phone *testPhone) { phone.payAndConfirm("invoice", newOutput(2, 100)) }, func(phone *testPhone) {
+				phone.pay("invoice", newOutput(3, 110))
+				phone.waitForStatus("invoice", StatusHeld, recoveryTimeout)
+				resolve(phone.start())
+			})
+		})
+	}
+}
+
+func TestCopyWithoutACollisionDoesNotPayAKeyWithAnEditedList(t *testing.T) {
+	runWithOlderCopy(t, func(phone *testPhone) { phone.payAndConfirm("week", buildList(3, 5)...) }, func(phone *testPhone) {
+		phone.pay("week", buildList(4, 5)...)
+		phone.waitForStatus("week", StatusHeld, recoveryTimeout)
+		phone.n.ExpectSpent(0, 15)
+	})
+}
