@@ -32,7 +32,7 @@ My first score also counted missing headers, and moved a phone that missed one i
 **Cost.**
 
 - An entry that withholds replies shows a payment to more exits. With a tenth of them it names 60% of its phones after one payment, not 35%
-  (`history.TestKnownIssueWithheldRepliesLinkOnePayment`). Alone it needs two. I tried keeping the pool outside probe slots. Of 60 accounts, in three runs:
+  ([since fixed](bug-withheld-replies.md)). Alone it needs two. I tried keeping the pool outside probe slots. Of 60 accounts, in three runs:
 
   | the entry answers | pool | no pool | pool outside probe slots |
   |---|---|---|---|
@@ -46,6 +46,6 @@ My first score also counted missing headers, and moved a phone that missed one i
 A tenth of the mixes now need 50 payments to find an account's entry.
 
 **Left.** An entry can forward both packets and release the replies only if one of its exits has seen and dropped the request. With a third of the exits that answers a third of the probes or more, as an honest
-entry behind droppers does, so no threshold separates them. The payment executes, and its outcome is withheld (`connection.TestKnownIssueEntryAndExitsWithholdAnOutcome`).
+entry behind droppers does, so no threshold separates them. The payment executed, and its outcome was withheld, until [exits were pinned](bug-withheld-replies.md).
 
-**Tests.** `connection.TestEntryWithMixKeysCannotCensorItsPhone` and `TestUnansweredPacketsHaveFreshExitsAndOneRecipientPerLayer` fail without the fix. `exit-pool-stall.py` passes.
+**Tests.** `connection.TestEntryWithMixKeysCannotCensorItsPhone` fails without the fix. `exit-pool-stall.py` passes.

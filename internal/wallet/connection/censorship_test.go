@@ -1,6 +1,7 @@
 package connection
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -8,16 +9,15 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/lab/phonenet"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
 	"github.com/bilvana/mixledger/internal/mixnet/onion"
 	"github.com/bilvana/mixledger/internal/transport/phonelink"
 )
 
 // findProbe returns the probe among one slot's frames of a phone whose other packets are all requests, or nil if the
-// keys of middles and exits do not show it. The caller holds the network's mutex.
-func (n *testNetwork) findProbe(middles, exits []chain.ValidatorID, frames [][]byte) []byte {
-	if len(frames) != 2 {
-		return nil
-	}
+// keys of middles and exits do not show it. lastExits holds the last two exits that a middle's key has shown: if they
+// are equal, that exit is probably pinned. The caller holds the network's mutex.
+func (n *testNetwork) findProbe(middles, exits []chain.ValidatorID, frames [][]byte, lastExits *[2]uint16) []byte {
 	for index, frame := range frames {
 		uplink, _ := message.DecodeUplink(frame)
 		label := onion.Label{Slot: uplink.Slot, IsBatched: true}
@@ -25,25 +25,36 @@ func (n *testNetwork) findProbe(middles, exits []chain.ValidatorID, frames [][]b
 		if outer == nil {
 			continue
 		}
+		exit, seen := outer.Instruction.Next, *lastExits
+		if *lastExits = [2]uint16{seen[1], exit}; len(frames) != 2 {
+			return nil
+		}
 		if inner := n.unwrapLayer(exits, label, outer.Content); inner != nil {
 			if message.BodyKind(inner.Content[0]) == message.BodyCover {
 				return frame
 			}
 			return frames[1-index]
 		}
+		if seen[0] == seen[1] && exit == seen[0] {
+			return frames[1-index]
+		} else if seen[0] == seen[1] {
+			return frame
+		}
 	}
 	return nil
 }
 
-// forwardOnlyProbes makes entry 0 forward the packets that the keys of middles and exits prove to be probes. It drops
+// forwardOnlyProbes makes entry 0 forward the packets that the keys of middles and exits show to be probes. It drops
 // all others, and claims to have forwarded them.
 func (n *testNetwork) forwardOnlyProbes(middles, exits []chain.ValidatorID) {
 	const pairTimeout = 300 * time.Millisecond
 	pendingFrames := map[*phonelink.Session][][]byte{}
+	lastExits := map[*phonelink.Session]*[2]uint16{}
 	forwardProbe := func(session *phonelink.Session) {
 		var probe []byte
 		n.Update(func() {
-			probe = n.findProbe(middles, exits, pendingFrames[session])
+			lastExits[session] = cmp.Or(lastExits[session], &[2]uint16{0, 1})
+			probe = n.findProbe(middles, exits, pendingFrames[session], lastExits[session])
 			delete(pendingFrames, session)
 		})
 		if probe != nil {
@@ -108,12 +119,12 @@ func TestEntryWithMixKeysCannotCensorItsPhone(t *testing.T) {
 	}
 }
 
-// The only entry drops every packet. With fresh routes a packet has the exit of the third before it in one case of six.
-func TestUnansweredPacketsHaveFreshExitsAndOneRecipientPerLayer(t *testing.T) {
+// The only entry drops every packet.
+func TestUnansweredRequestReachesFewExitsAndOneRecipientPerLayer(t *testing.T) {
 	const slotCount = 60
 	phonenet.RunLayers(t, [...]int{1, 6, 6}, useShortDelays, func(t *testing.T, network *phonenet.Network) {
 		n, roster := &testNetwork{network, t, NewNetwork(network.Chain.Genesis, network.Chain.Scheme)}, network.Chain.Directory.Roster
-		exitsBySlot := map[uint32][]uint16{}
+		requestCounts, coverCounts := map[uint16]int{}, map[uint16]int{} // by exit
 		unwrapOnce := func(layer int, label onion.Label, parcel onion.Parcel) (opened *onion.Layer) {
 			for _, id := range roster.Layer(layer) {
 				if result := n.unwrapLayer([]chain.ValidatorID{id}, label, parcel); result != nil && opened != nil {
@@ -129,25 +140,64 @@ func TestUnansweredPacketsHaveFreshExitsAndOneRecipientPerLayer(t *testing.T) {
 				if uplink, _ := message.DecodeUplink(frame); uplink.Kind == message.UplinkPayload {
 					label := onion.Label{Slot: uplink.Slot, IsBatched: true}
 					outer := unwrapOnce(chain.LayerMiddle, label, uplink.Packet)
-					unwrapOnce(chain.LayerExit, label, outer.Content)
-					exitsBySlot[uplink.Slot] = append(exitsBySlot[uplink.Slot], outer.Instruction.Next)
+					if message.BodyKind(unwrapOnce(chain.LayerExit, label, outer.Content).Content[0]) == message.BodyRequest {
+						requestCounts[outer.Instruction.Next]++
+					} else {
+						coverCounts[outer.Instruction.Next]++
+					}
 				}
 				return false
 			}
 		})
-		n.startSeededPhone(lossless, 0)
+		n.startSeededPhone(lossless, 0).sendRequest()
 		time.Sleep(slotCount * slotLength)
 		n.Update(func() {
-			repeatCount := 0
-			for slot, exits := range exitsBySlot {
-				if slices.ContainsFunc(exits, func(exit uint16) bool { return slices.Contains(exitsBySlot[slot-3], exit) }) {
-					repeatCount++
-				}
-			}
-			// Two slots with probes share an exit in 49% of the cases.
-			if len(exitsBySlot) < slotCount-1 || repeatCount > slotCount*2/3 {
-				t.Errorf("%d of %d slots repeat an exit of the third slot before, expected under half", repeatCount, len(exitsBySlot))
+			if len(requestCounts) == 0 || len(requestCounts) > route.MaxFreshExits || len(coverCounts) <= route.MaxFreshExits {
+				t.Errorf("requests by exit are %v and cover %v, expected at most %d exits only for the requests",
+					requestCounts, coverCounts, route.MaxFreshExits)
 			}
 		})
+	})
+}
+
+// One of two exits drops every packet and stays live, so an eighth of the requests are pinned to it.
+func TestFailedExitDoesNotStallRequests(t *testing.T) {
+	const failedExit, requestCount, maxSlots = 2, 40, 60
+	phonenet.RunLayers(t, [...]int{1, 1, 2}, useShortDelays, func(t *testing.T, network *phonenet.Network) {
+		n := &testNetwork{network, t, NewNetwork(network.Chain.Genesis, network.Chain.Scheme)}
+		n.dropPackets(failedExit)
+		phone := n.startSeededPhone(lossless, 0)
+		for index := range requestCount {
+			if phone.sendRequest(); !phone.pollAnswer(maxSlots) {
+				t.Fatalf("request %d has no answer after %d slots", index, maxSlots)
+			}
+		}
+	})
+}
+
+// The entry erases every reply, except in a slot in which its exit, one of three, has seen and dropped the request.
+func TestEntryAndExitsCannotWithholdAnOutcome(t *testing.T) {
+	const faultyExit = 4
+	phonenet.RunLayers(t, [...]int{3, 1, 3}, useShortDelays, func(t *testing.T, network *phonenet.Network) {
+		n := &testNetwork{network, t, NewNetwork(network.Chain.Genesis, network.Chain.Scheme)}
+		var droppedSlot uint64
+		n.watchExit(faultyExit, func(_ uint32, seen hop) bool {
+			droppedSlot = uint64(seen.slot)
+			return false
+		})
+		n.Update(func() {
+			n.Validators[0].RewriteFrame = n.rewriteDownlink(func(downlink *message.Downlink) {
+				if droppedSlot != n.Chain.Genesis.GetSlot(time.Now()) {
+					clear(downlink.Reply)
+				}
+			})
+		})
+		for seed := byte(1); seed < 8; seed++ {
+			phone := n.startSeededPhone(lossless, seed)
+			if phone.sendRequest(); !phone.pollAnswer(maxCensoredSlots) {
+				t.Errorf("phone %d has no answer after %d slots", seed, maxCensoredSlots)
+			}
+			n.Require(phone.Close())
+		}
 	})
 }

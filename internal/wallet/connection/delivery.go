@@ -77,6 +77,8 @@ type deliveryState struct {
 	// tag. The last of them left at unacknowledgedAt.
 	unacknowledgedCount int
 	unacknowledgedAt    time.Time
+	// unansweredHeaderCount new headers have arrived since the last usable reply to a packet that may be real.
+	unansweredHeaderCount int
 	// fallbackUntil ends the last trial of the fallback.
 	fallbackUntil time.Time
 }
@@ -115,6 +117,7 @@ func (c *Connection) recordHeader(now time.Time, source *session, header chain.H
 		source.regularAt = now
 	}
 	source.height, source.slot, source.heightAt = header.Height, header.Slot, now
+	source.unansweredHeaderCount++
 }
 
 // recordSlotFrame reads the tag of a slot's frame, which is 0 if the entry forwarded no packet of this phone.
@@ -127,6 +130,13 @@ func (c *Connection) recordSlotFrame(now time.Time, source *session, tag uint8) 
 		source.refusedCount++
 	}
 	c.checkForMissedSlot(now, source, tag)
+}
+
+// maySuspectExit reports that replies are missing without a known cause. After a failure of the link, the entry or the
+// chain, a check of the exit would only delay the first request.
+func (c *Connection) maySuspectExit() bool {
+	current := c.entries.current
+	return current.unansweredHeaderCount >= route.MaxFreshExits && current.refusedCount == 0 && !c.avoidsCurrentEntry()
 }
 
 // takeProbeTurn reports whether the next payload packet has a probe.

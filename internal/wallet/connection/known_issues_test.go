@@ -7,7 +7,6 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/lab/knownissue"
-	"github.com/bilvana/mixledger/internal/lab/phonenet"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
 )
@@ -38,35 +37,6 @@ func (p *testPhone) watchAvoidance(slotCount int, applyFault func(second int)) e
 		}
 	}
 	return nil
-}
-
-// The entry erases every reply, except in a slot in which its exit, one of three, has seen and dropped the request.
-func TestKnownIssueEntryAndExitsWithholdAnOutcome(t *testing.T) {
-	const faultyExit = 4
-	phonenet.RunLayers(t, [...]int{3, 1, 3}, useShortDelays, func(t *testing.T, network *phonenet.Network) {
-		n := &testNetwork{network, t, NewNetwork(network.Chain.Genesis, network.Chain.Scheme)}
-		var droppedSlot uint64
-		n.watchExit(faultyExit, func(_ uint32, seen hop) bool {
-			droppedSlot = uint64(seen.slot)
-			return false
-		})
-		n.Update(func() {
-			n.Validators[0].RewriteFrame = n.rewriteDownlink(func(downlink *message.Downlink) {
-				if droppedSlot != n.Chain.Genesis.GetSlot(time.Now()) {
-					clear(downlink.Reply)
-				}
-			})
-		})
-		var violation error
-		for seed := byte(1); seed < 8 && violation == nil; seed++ {
-			phone := n.startSeededPhone(lossless, seed)
-			if phone.sendRequest(); !phone.pollAnswer(maxCensoredSlots) {
-				violation = fmt.Errorf("phone %d has no answer after %d slots", seed, maxCensoredSlots)
-			}
-			n.Require(phone.Close())
-		}
-		knownissue.ExpectFailure(n.t, violation)
-	})
 }
 
 // Five of six middles are less than a third of the 16 validators.

@@ -64,8 +64,16 @@ func TestOneDroppedPaymentDoesNotChangeWhenItsPhoneFailsOver(t *testing.T) {
 					return false
 				})
 				time.Sleep(6*slotLength + slotLength/2)
+				countRequests := func() int {
+					wallet := phones[payerAccount].wallet
+					wallet.mutex.Lock()
+					defer wallet.mutex.Unlock()
+					return int(wallet.number)
+				}
+				earlierCount := countRequests()
 				phones[payerAccount].sendRequest()
 				time.Sleep(time.Duration(markedSlotCount) * slotLength)
+				requestCount := countRequests() - earlierCount // The other packets were checks.
 				n.Update(func() {
 					n.Validators[middle].AcceptMessage = func(from chain.ValidatorID, _ []byte) bool { return from != 0 }
 				})
@@ -84,8 +92,8 @@ func TestOneDroppedPaymentDoesNotChangeWhenItsPhoneFailsOver(t *testing.T) {
 					) {
 						n.t.Errorf("the payer sent %v, the idle phone %v", payer, idle)
 					}
-					if droppedCount != markedSlotCount {
-						n.t.Errorf("the exit dropped %d packets, expected %d", droppedCount, markedSlotCount)
+					if droppedCount != requestCount || 2*requestCount < markedSlotCount {
+						n.t.Errorf("the exit dropped %d of %d requests in %d slots", droppedCount, requestCount, markedSlotCount)
 					}
 				})
 			})

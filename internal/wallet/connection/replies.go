@@ -21,9 +21,11 @@ type awaitedReply struct {
 	// session carried the packet.
 	session *session
 	// requestNumber is the wallet's number of the packet, or 0 for cover.
-	requestNumber       uint64
-	isProbe, isAnswered bool
-	trace               *packetTrace
+	requestNumber                uint64
+	isProbe, isCheck, isAnswered bool
+	// affectsExits is set for a payload packet, until schedule.exits has its reply.
+	affectsExits bool
+	trace        *packetTrace
 }
 
 // replyTracker matches replies to packets and measures their loss, for real and cover alike.
@@ -54,7 +56,26 @@ func (c *Connection) getReplyTimeout() time.Duration {
 	return replyTimeoutSlots * c.genesis.Parameters.BlockInterval
 }
 
+// recordUsableReplies gives schedule.exits the replies that could have proved an outcome. An entry that withholds or
+// skips headers causes resends like one that withholds replies.
+func (c *Connection) recordUsableReplies() {
+	for index := range c.replies.awaited {
+		awaited := &c.replies.awaited[index]
+		if !awaited.affectsExits || !awaited.isAnswered || !awaited.session.gapAt.Before(awaited.sentAt) {
+			continue
+		}
+		if hasHeader, _ := c.checkHeaders(awaited.slot, awaited.slot); hasHeader {
+			isAlwaysCover := awaited.isProbe || awaited.isCheck
+			c.schedule.exits.RecordReply(isAlwaysCover)
+			if awaited.affectsExits = false; !isAlwaysCover {
+				awaited.session.unansweredHeaderCount = 0
+			}
+		}
+	}
+}
+
 func (c *Connection) expireReplies(now time.Time) {
+	c.recordUsableReplies()
 	c.reportTraces(now.Add(-c.getReplyTimeout()))
 	c.replies.awaited = slices.DeleteFunc(c.replies.awaited, func(awaited awaitedReply) bool {
 		if now.Sub(awaited.sentAt) <= c.getReplyTimeout() {

@@ -29,6 +29,7 @@ type schedule struct {
 	// nominalAt is when the next payload packet of the slotted schedule is due by the local clock alone.
 	nominalAt time.Time
 	next      *payloadPacket
+	exits     route.ExitSelector
 	// probeCountdown is the number of payload packets before the next one with a probe.
 	probeCountdown int
 	// last is the latest payload packet of the slotted schedule, until the entry acknowledges it.
@@ -53,6 +54,8 @@ type payloadPacket struct {
 	// slew moves schedule.nominalAt towards sendAt.
 	slew     time.Duration
 	hasProbe bool
+	// isCheck makes the packet cover without asking the wallet: see route.ExitSelector.
+	isCheck bool
 	// hasOverduePing is set once the phone has pinged for the frame of the slot before.
 	hasOverduePing bool
 	// buildLead is how long before sendAt the envelope is built. It is random, which
@@ -107,8 +110,9 @@ func (c *Connection) beginAnnouncement(now time.Time) bool {
 	if packet.isAnnounced || now.Before(packet.sendAt.Add(-packet.buildLead)) {
 		return false
 	}
-	packet.isAnnounced = true
-	return true
+	mayCheck := !packet.hasProbe && c.maySuspectExit()
+	packet.isAnnounced, packet.isCheck = true, c.schedule.exits.BeginPacket(mayCheck, c.random.Rand)
+	return !packet.isCheck
 }
 
 // beginPreparation returns the next payload packet if its request is now due, and otherwise nil.
@@ -122,7 +126,9 @@ func (c *Connection) beginPreparation(now time.Time) *payloadPacket {
 	}
 	// A late timer postpones the packet, real or cover, so that the wallet keeps most of its time.
 	packet.sendAt, packet.isPreparing = gridtimer.Latest(packet.sendAt, now.Add(c.config.PrepareTime*3/4)), true
-	packet.preparedAt = now
+	if packet.preparedAt = now; packet.isCheck {
+		return nil
+	}
 	return packet
 }
 
@@ -194,7 +200,7 @@ func (c *Connection) sendPayload(now time.Time, packet *payloadPacket) {
 	for _, path := range built.paths {
 		sent := outgoingOnion{path: path, kind: message.UplinkPayload, body: cover, isProbe: path == built.probe}
 		if !sent.isProbe {
-			sent.body, sent.requestNumber, sent.trace = body, packet.requestNumber, trace
+			sent.body, sent.requestNumber, sent.trace, sent.isCheck = body, packet.requestNumber, trace, packet.isCheck
 			trace.mixes.Set(chain.ValidatorID(path.Route.Middle.Node))
 			trace.mixes.Set(chain.ValidatorID(path.Route.Exit.Node))
 		}
@@ -218,9 +224,9 @@ type outgoingOnion struct {
 	kind message.UplinkKind
 	body []byte
 	// requestNumber is the wallet's number of the packet, or 0 for cover.
-	requestNumber uint64
-	isProbe       bool
-	trace         *packetTrace // nil for a probe, loop or drop
+	requestNumber    uint64
+	isProbe, isCheck bool
+	trace            *packetTrace // nil for a probe, loop or drop
 }
 
 // sendOnion sends one onion on the current session, awaits its reply, and returns its frame.
@@ -232,6 +238,7 @@ func (c *Connection) sendOnion(now time.Time, sent outgoingOnion, deadline time.
 		c.replies.awaited = append(c.replies.awaited, awaitedReply{
 			tag: uplink.Tag, keys: sent.path.GetReplyKeys(), session: c.entries.current, sentAt: now, slot: uint64(drawn.Slot),
 			requestNumber: sent.requestNumber, isProbe: sent.isProbe, trace: cmp.Or(sent.trace, new(packetTrace)),
+			isCheck: sent.isCheck, affectsExits: sent.kind == message.UplinkPayload,
 		})
 	}
 	frame = uplink.Encode()
@@ -276,7 +283,7 @@ func (c *Connection) advanceStream(
 	}
 	if current := c.entries.current; !sendAt.IsZero() {
 		inputs := c.getEnvelopeInputs(c.genesis.GetSlot(current.ToNetworkTime(now)))
-		if path := c.buildPath(inputs, false); path != nil {
+		if path := c.buildPath(inputs, false, freshExit); path != nil {
 			sent := outgoingOnion{path: path, kind: message.UplinkImmediate, body: message.EncodeBody(kind, nil)}
 			c.sendOnion(now, sent, now.Add(c.genesis.Parameters.BlockInterval/2))
 			c.usage.PacketsSent++

@@ -65,8 +65,10 @@ type Paths int
 
 // The kinds of Paths.
 const (
-	// PathsFresh is the product's: a fresh middle and exit for each packet.
-	PathsFresh Paths = iota
+	// PathsSelected is the product's: a fresh middle, and the exit of route.ExitSelector.
+	PathsSelected Paths = iota
+	// PathsFresh draws a middle and an exit for each packet.
+	PathsFresh
 	// PathsFixedMiddle gives each phone one middle, and PathsFixedPerPayment each payment one middle and exit.
 	PathsFixedMiddle
 	PathsFixedPerPayment
@@ -74,7 +76,7 @@ const (
 )
 
 func (p Paths) String() string {
-	return [pathsCount]string{"fresh paths", "fixed middle", "fixed path"}[p]
+	return [pathsCount]string{"selected exits", "fresh paths", "fixed middle", "fixed path"}[p]
 }
 
 // Condition is the state of the network during every payment. The zero value is a healthy network.
@@ -97,7 +99,7 @@ type Condition struct {
 	DeadMiddleSlots int     `json:"dead_middle_slots,omitempty"`
 	// AreMiddlesDropping makes those middles answer pings, so that no packet is resent.
 	AreMiddlesDropping bool `json:"middles_dropping,omitempty"`
-	// Paths is a control unless it is PathsFresh.
+	// Paths is a control unless it is PathsSelected.
 	Paths Paths `json:"paths,omitempty"`
 	// During every OutagePeriod-th payment, DeadEntryShare of the entries fail and their phones miss one slot.
 	OutagePeriod   int     `json:"outage_period,omitempty"`

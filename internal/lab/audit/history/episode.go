@@ -172,8 +172,11 @@ func (e *episode) failOver(p packet) packet {
 }
 
 // choosePath returns fresh with the mixes that its phone chooses for the next packet of p.
-func (e *episode) choosePath(p *payment, fresh packet) packet {
-	if e.Condition.Paths == PathsFixedPerPayment && len(p.realPackets) > 0 {
+func (e *episode) choosePath(p *payment, exits *route.ExitSelector, fresh packet) packet {
+	switch paths := e.Condition.Paths; {
+	case paths == PathsSelected:
+		fresh.exit = int(exits.SelectExit(0, &e.view, e.random.Rand)) / chain.LayerCount
+	case paths == PathsFixedPerPayment && len(p.realPackets) > 0:
 		fresh.middle, fresh.exit = p.realPackets[0].middle, p.realPackets[0].exit
 		fresh = e.failOver(fresh)
 	}
@@ -204,8 +207,21 @@ func (e *episode) carry(p packet) realPacket {
 		c.block++
 	}
 	// The reply retraces the packet's path, whose mixes are alive.
-	c.isAnswered = !e.drawEvent(lostReplyShare) && !e.drawEvent(e.Threat.WithheldReplyShare)
+	c.isAnswered = e.drawReply()
 	return c
+}
+
+// drawReply draws whether the phone gets the reply to a packet that its exit has answered.
+func (e *episode) drawReply() bool {
+	return !e.drawEvent(lostReplyShare) && !e.drawEvent(e.Threat.WithheldReplyShare)
+}
+
+// getsEmptyAnswer reports that c, the next packet of p, reaches an exit of a withholding entry and is not pinned to it.
+// That exit replies without an answer and the entry releases the reply, so that the next packets draw fresh exits.
+func (e *episode) getsEmptyAnswer(p *payment, c realPacket) bool {
+	runsExit := func(a Adversary) bool { return a.Entry && c.exit < e.countMixes(a.ExitShare) }
+	return e.Threat.WithheldReplyShare > 0 && c.isDelivered && len(p.realPackets)+1 < route.MaxFreshExits &&
+		slices.ContainsFunc(e.Adversaries, runsExit)
 }
 
 // pay runs the production outbox until one payment of phone is confirmed.
@@ -224,13 +240,24 @@ func (e *episode) pay(phone int) *payment {
 		return items
 	}
 	result := &payment{phone: phone}
+	var exits route.ExitSelector
 	for p := range e.schedule.listPackets(e, phone) {
 		e.resolveAnswers(&box, result.realPackets, senders, p)
+		// Any slot can have a check. That favours an entry: it is as if it released one reply of each probe's pair.
+		if e.Condition.Paths == PathsSelected && exits.BeginPacket(true, e.random.Rand) {
+			if p.isDelivered && e.drawReply() {
+				exits.RecordReply(true)
+			}
+			continue
+		}
 		items := box.Fill(uint64(len(result.realPackets)+1), func(outbox.Group) int { return packetCapacity }, source)
 		if len(items) == 0 || len(result.realPackets) == maxPackets {
 			break
 		}
-		c := e.carry(e.choosePath(result, p))
+		c := e.carry(e.choosePath(result, &exits, p))
+		if c.isAnswered || e.getsEmptyAnswer(result, c) {
+			exits.RecordReply(false)
+		}
 		for _, item := range items {
 			if sender := &senders[item.ID]; c.block != noBlock && (*sender < 0 || c.block < result.realPackets[*sender].block) {
 				*sender = len(result.realPackets)

@@ -1,0 +1,61 @@
+package route
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/bilvana/mixledger/internal/chain"
+)
+
+// MaxFreshExits is the number of payload packets in a row that draw a fresh exit although none has been answered.
+const MaxFreshExits = 3
+
+// ExitSelector selects the exits of a phone's payload packets, real and cover alike. The zero value is ready.
+//
+// An entry that withholds replies makes a payment be resent dozens of times, and fresh exits would soon include one that
+// colludes with it. So after MaxFreshExits unanswered packets the exit is pinned. It is replaced only on evidence that it
+// is at fault: a reply to cover through another exit. That cover is a probe, or a check, which takes the place of a
+// random half of the other packets. The entry can recognise neither, so each reply that it releases ends the payment
+// with probability 1/2 or more, and the number of exits that see it does not depend on how many replies are withheld.
+type ExitSelector struct {
+	// exits holds the exit of each path of the latest packet that was no check.
+	exits           []chain.ValidatorID
+	unansweredCount int
+	hasCoverReply   bool
+}
+
+// BeginPacket precedes each payload packet, and reports whether it is a check, which is cover on a fresh route. That
+// needs mayCheck.
+func (s *ExitSelector) BeginPacket(mayCheck bool, random *rand.Rand) (isCheck bool) {
+	if s.unansweredCount < MaxFreshExits || s.hasCoverReply {
+		s.exits, s.hasCoverReply = s.exits[:0], false
+	} else if mayCheck && random.IntN(2) == 0 {
+		return true
+	}
+	s.unansweredCount++
+	return false
+}
+
+// SelectExit returns the exit for the path with pathIndex of a packet that is no check. Paths are selected in order.
+func (s *ExitSelector) SelectExit(pathIndex int, view *chain.View, random *rand.Rand) chain.ValidatorID {
+	if pathIndex < len(s.exits) {
+		exit, mixes := s.exits[pathIndex], view.ListMixes()
+		if mixes.Has(exit) && slices.Contains(view.Roster.Layer(chain.LayerExit), exit) {
+			return exit
+		}
+	}
+	s.exits = append(s.exits[:pathIndex], view.DrawMix(chain.LayerExit, random))
+	return s.exits[pathIndex]
+}
+
+// DiscardExit makes SelectExit draw the exit for pathIndex again.
+func (s *ExitSelector) DiscardExit(pathIndex int) { s.exits = s.exits[:pathIndex] }
+
+// RecordReply notes a reply whose slot's header has arrived too. isAlwaysCover is set for a probe or a check.
+func (s *ExitSelector) RecordReply(isAlwaysCover bool) {
+	if isAlwaysCover {
+		s.hasCoverReply = true
+	} else {
+		s.unansweredCount = 0
+	}
+}
