@@ -17,6 +17,8 @@ func (w connectedWallet) BuildRequest(sendAt time.Time, submit func(number uint6
 	w.takeRequest(sendAt, submit)
 }
 
+func (w connectedWallet) HandleAcknowledgement(number uint64) { w.handleAcknowledgement(number) }
+
 func (w connectedWallet) HandleAnswer(number uint64, answer []byte) error {
 	return w.handleAnswer(number, answer)
 }
@@ -35,6 +37,8 @@ type walletLink struct{ *connection.Connection }
 func (l walletLink) IsConnected() bool { return l.GetStatus().Connected }
 
 func (l walletLink) GetNetworkTime() time.Time { return l.GetStatus().NetworkTime }
+
+func (l walletLink) GetFirstSessionTime() time.Time { return l.GetStatus().FirstSessionAt }
 
 // newConnection returns the connection of w, which is not started.
 func newConnection(config *Config, w *wallet, records map[string][]byte) (*connection.Connection, error) {

@@ -52,7 +52,7 @@ func (w *wallet) load(records map[string][]byte) error {
 			l.record.Number, credentials.Account)
 	}
 	w.account = l.record.accountState
-	w.deriveVolatileState(l.orders)
+	w.deriveVolatileState()
 	config := orderbook.Config{
 		ChainID: w.config.Network.genesis.ID(), Key: w.key, Outbox: &w.outbox, EncodeCode: w.encodePaymentCode,
 		IsKeyGenerated: credentials.IsSeedGenerated,
@@ -61,20 +61,15 @@ func (w *wallet) load(records map[string][]byte) error {
 		return fmt.Errorf("%w: %w", ErrStoreCorrupt, err)
 	}
 	w.book.AddFingerprints(l.fingerprints)
+	w.loadOnlineTime()
 	w.expireDeadlines()
 	return w.commit()
 }
 
-func (w *wallet) deriveVolatileState(openOrders []*orderbook.Order) {
+func (w *wallet) deriveVolatileState() {
 	account := &w.account
 	slices.SortStableFunc(w.deadlines.pending, func(a, b deadline) int { return a.startedAt.Compare(b.startedAt) })
 	w.packets.turn, w.outbox.NextGroup = w.packets.storedTurn, w.packets.storedTurn.NextGroup
-	if account.OnlineAt.IsZero() || !account.HasLostLink && !slices.ContainsFunc(openOrders, (*orderbook.Order).IsUnstarted) {
-		account.OnlineAt, account.OnlineHeight, account.OnlineNetworkTime = readWallClock(w.config), 0, time.Time{}
-	} else if account.OnlineNetworkTime.IsZero() {
-		account.OnlineNetworkTime = account.OnlineAt // A clock that is merely slow cannot be told from one that stopped.
-	}
-	w.packets.connectedAt = time.Now()
 	viewKey, found := strings.CutPrefix(string(account.ViewKey), string(w.key[ed25519.SeedSize:]))
 	if found && len(viewKey) == len(ledger.ViewKey{}) {
 		w.setViewKey(ledger.ViewKey([]byte(viewKey)), 0)

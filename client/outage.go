@@ -1,9 +1,12 @@
 package client
 
 import (
+	"bytes"
 	"math/rand/v2"
+	"slices"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 )
 
@@ -13,7 +16,31 @@ const (
 	// maxBriefOutage delays nothing. It exceeds any likely gap between two packets of the Poisson schedule.
 	maxBriefOutage = 2 * time.Minute
 	maxSpread      = time.Hour
+	// maxConnectTime exceeds the time that a phone with a link takes to reach an entry, also a backup or over the fallback.
+	maxConnectTime = 30 * time.Second
 )
+
+// loadOnlineTime needs w.book. OnlineAt is current only if an order waits; otherwise the outage counts from Open.
+func (w *wallet) loadOnlineTime() {
+	account := &w.account
+	if account.OnlineAt.IsZero() || !account.HasLostLink && !slices.ContainsFunc(w.book.Orders, w.mayBeUnsent) {
+		if w.packets.earlierOutage = maxSpread; !account.OnlineNetworkTime.IsZero() {
+			w.packets.earlierOutage = readWallClock(w.config).Sub(account.OnlineAt).Abs()
+		}
+		account.OnlineAt, account.OnlineHeight, account.OnlineNetworkTime = readWallClock(w.config), 0, time.Time{}
+	} else if account.OnlineNetworkTime.IsZero() {
+		account.OnlineNetworkTime = account.OnlineAt // A clock that is merely slow cannot be told from one that stopped.
+	}
+	w.packets.connectedAt = time.Now()
+}
+
+// measureOutageAcrossOpen returns 0 unless the wallet was opened without a link and this is its first connected packet.
+func (w *wallet) measureOutageAcrossOpen() time.Duration {
+	if w.packets.hasConnected || w.link.GetFirstSessionTime().Sub(w.packets.connectedAt) <= maxConnectTime {
+		return 0
+	}
+	return w.packets.earlierOutage + w.measureOutage()
+}
 
 // measureOutage returns the time since the last connected packet. A wall clock that has stepped back, as after an
 // empty battery, hides that time, so the size of the step or the monotonic clock stands in for it.
@@ -56,7 +83,11 @@ func (w *wallet) checkOnline() bool {
 func (w *wallet) advanceOnlineTime(height uint64) {
 	book, now, interval := w.book, readWallClock(w.config), w.config.Network.genesis.Parameters.BlockInterval
 	networkTime := clampTime(w.link.GetNetworkTime())
-	outage := max(w.measureOutage(), time.Duration(w.countMissedBlocks(height))*interval, w.measureMissedTime(networkTime))
+	outage := max(w.measureOutage(), w.measureOutageAcrossOpen(), time.Duration(w.countMissedBlocks(height))*interval,
+		w.measureMissedTime(networkTime))
+	if !w.packets.hasConnected {
+		w.stageAccount() // for earlierOutage at the next Open
+	}
 	wasInOutage, spreadCount := outage > maxBriefOutage, min(outage, maxSpread)/interval
 	w.account.OnlineAt, w.account.OnlineHeight, w.account.OnlineNetworkTime = now, height, networkTime
 	w.packets.connectedAt, w.packets.hasConnected = time.Now(), true
@@ -88,11 +119,49 @@ func (w *wallet) noteLostLink() {
 	}
 }
 
-// mayBeUnsent reports whether an outage delays order. A link fails before the wallet notices, so what it has signed
-// without an outcome may never have left.
+// setUnacknowledged adds the transaction with sequence to account.Unacknowledged, or removes it.
+func (w *wallet) setUnacknowledged(sequence uint64, isUnacknowledged bool) {
+	sequences := &w.account.Unacknowledged
+	index, found := slices.BinarySearch(*sequences, sequence)
+	if found == isUnacknowledged {
+		return
+	}
+	if w.stageAccount(); found {
+		*sequences = slices.Delete(*sequences, index, index+1)
+	} else {
+		*sequences = slices.Insert(*sequences, index, sequence)
+	}
+}
+
+// handleAcknowledgement stores that the transactions of packet have reached an entry.
+func (w *wallet) handleAcknowledgement(packet uint64) {
+	w.mutex.Lock()
+	defer w.unlock()
+	index := slices.IndexFunc(w.packets.sent, func(sent *sentRequest) bool { return sent.packet == packet })
+	if index < 0 || w.failure != nil {
+		return
+	}
+	for _, open := range w.book.Transactions {
+		isOpen := func(sent ledger.Transaction) bool { return bytes.Equal(sent, open.Signed) }
+		if slices.ContainsFunc(w.packets.sent[index].transactions, isOpen) {
+			w.setUnacknowledged(open.Sequence, false)
+		}
+	}
+	_ = w.commit() // Recorded in w.failure.
+}
+
+// mayBeUnsent reports whether an outage delays order: whether any of its rows could first reach the ledger at the
+// reconnection. That is so unless all are signed and acknowledged, and the link has held since.
 func (w *wallet) mayBeUnsent(order *orderbook.Order) bool {
-	isSigned := order.IsSentByPhone() && order.HasRow(orderbook.StatusSent)
-	return !order.IsSentDirectly && (order.IsUnstarted() || w.account.HasLostLink && isSigned)
+	if order.IsSentDirectly || !order.IsSentByPhone() {
+		return false
+	}
+	if order.HasRow(orderbook.StatusQueued) || w.account.HasLostLink && order.HasRow(orderbook.StatusSent) {
+		return true
+	}
+	return slices.ContainsFunc(w.book.ListTransactions(order), func(transaction *orderbook.Transaction) bool {
+		return slices.Contains(w.account.Unacknowledged, transaction.Sequence)
+	})
 }
 
 // areOrdersDelayed reports whether the wallet keeps back its signed transactions. They join any order that is not

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 )
 
@@ -68,8 +67,7 @@ func TestTransactionOfAnyOutageIsDelayed(t *testing.T) {
 	}
 }
 
-// An idle wallet does not store when it was last online.
-func TestKnownIssueTimeBeforeOpenIsNoOutage(t *testing.T) {
+func TestOutageOfAWalletOpenedWithoutALinkIncludesTheTimeBeforeOpen(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone := n.connectPhone(0, lossless)
 		n.Require(phone.Close())
@@ -77,6 +75,21 @@ func TestKnownIssueTimeBeforeOpenIsNoOutage(t *testing.T) {
 		phone.startWithoutLink()
 		phone.pay("offline", newOutput(1, 1))
 		time.Sleep(time.Minute)
-		knownissue.ExpectFailure(n.t, phone.checkSpread("offline"))
+		n.Require(phone.checkSpread("offline"))
+	})
+}
+
+func TestShortOutageAcrossARestartDelaysNothing(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone := n.connectPhone(0, lossless)
+		time.Sleep(2 * slotLength)
+		phone.startWithoutLink()
+		phone.pay("offline", newOutput(1, 1))
+		time.Sleep(maxConnectTime + slotLength)
+		n.Update(func() { phone.socket.IsOffline = false })
+		phone.waitForStatus("offline", StatusConfirmed, 2*settleTimeout)
+		if leavesAt := readWallet(phone, func(w *wallet) uint64 { return w.history.byKey["offline"].LeavesAt }); leavesAt != 0 {
+			n.t.Errorf("the payment was delayed until packet %d", leavesAt)
+		}
 	})
 }

@@ -45,12 +45,14 @@ type accountState struct {
 	// NeedsScan makes the wallet query the end of its sent history, from which a scan can start.
 	NeedsScan bool         `json:"needs_scan,omitempty"`
 	Reading   readingState `json:"reading,omitzero"`
-	// OnlineAt is the wall clock at the latest packet of a connected phone. It is stored while an order is unstarted.
+	// OnlineAt is the wall clock at the latest packet of a connected phone. It is stored while an order has unsent rows.
 	OnlineAt time.Time `json:"online_at,omitzero"`
 	// OnlineHeight is the verified height at OnlineAt, or 0 if it is unknown.
 	OnlineHeight uint64 `json:"online_height,omitempty"`
 	// OnlineNetworkTime is the entry's clock at OnlineAt, or zero if it is unknown.
 	OnlineNetworkTime time.Time `json:"online_network_time,omitzero"`
+	// Unacknowledged holds the sequence numbers of the open transactions that no entry has acknowledged.
+	Unacknowledged []uint64 `json:"unacknowledged,omitempty"`
 	// HasLostLink is set from a loss of the connection with open transactions until those are sent again.
 	HasLostLink bool `json:"lost_link,omitempty"`
 	// CommitTime is a decaying maximum of the durations of the Store's commits.

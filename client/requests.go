@@ -53,6 +53,8 @@ type packetState struct {
 	// connectedAt is the monotonic time of the latest connected packet, or of Open until hasConnected.
 	connectedAt  time.Time
 	hasConnected bool
+	// earlierOutage bounds the time for which the phone had been offline at Open.
+	earlierOutage time.Duration
 	// builtAt is the wall clock at the previous packet, and acknowledgedCount the link's count then.
 	builtAt           time.Time
 	acknowledgedCount uint32
@@ -74,7 +76,7 @@ func (w *wallet) submitRequest(submit func(packet uint64, request []byte)) {
 	}
 	w.expireDeadlines()
 	request := w.buildRequest()
-	if slices.ContainsFunc(w.book.Orders, (*orderbook.Order).IsUnstarted) {
+	if slices.ContainsFunc(w.book.Orders, w.mayBeUnsent) {
 		w.stageAccount() // for OnlineAt
 	}
 	if w.book.HasUnstoredTransactions() && w.commit() != nil {

@@ -71,6 +71,7 @@ type link interface {
 	IsConnected() bool
 	GetAcknowledgedCount() uint32
 	GetNetworkTime() time.Time
+	GetFirstSessionTime() time.Time
 }
 
 // unlock releases the mutex, and starts the goroutine of the queued callbacks unless it is running. A callback never
@@ -125,6 +126,7 @@ func (w *wallet) stageBook() []*orderbook.Order {
 			record = encodeRecord(transaction)
 		}
 		w.stage(formatRecordKey(transactionPrefix, sequence), record)
+		w.setUnacknowledged(sequence, transaction != nil)
 	}
 	for _, entry := range changes.Foreign {
 		w.stage(formatRecordKey(foreignPrefix, entry.Index), encodeRecord(entry))

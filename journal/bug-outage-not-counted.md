@@ -14,7 +14,9 @@ A signed payment that waited after an outage was also shown as "It leaves in", a
 
 **Cost.** A delay starts one slot later after a reconnection.
 
-**Left.** If nothing was queued when the app was closed, the outage counts from `Open` (`client.TestKnownIssueTimeBeforeOpenIsNoOutage`). Not attempted: an idle wallet would have to write in every slot, or a short lack of
-signal after a restart would delay payments by up to an hour.
+**The time before `Open`.** If nothing was queued when the app was closed, the outage counted from `Open`, so a payment in an app that was opened without signal left at the connection.
+If the first session takes over 30 s, the outage now counts from the last stored online time. An idle wallet stores that once per session, so the bound can be too long, and the delay with it.
+At first the bound also outlived a restart. That delayed a backup that was reopened 40 s later with a good link (`TestOlderCopyRecognisesWhatALaterOnePaid`), and was dropped.
+Within 30 s the phone looks like one that is opened to pay, which is not delayed either.
 
-**Test.** `client.TestTransactionOfAnyOutageIsDelayed`.
+**Tests.** `client.TestTransactionOfAnyOutageIsDelayed`, `TestOutageOfAWalletOpenedWithoutALinkIncludesTheTimeBeforeOpen`, `TestShortOutageAcrossARestartDelaysNothing`.

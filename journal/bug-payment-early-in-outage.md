@@ -12,9 +12,11 @@ would have left the 15 s before the wallet notices. The transactions join any pa
 A stopped wall clock also hid an outage if no height was stored, or the chain was halted (known-money 33). The first connection now compares the
 entry's clock with the stored one, or else with the stored wall clock, and so delays when it is uncertain.
 
-**Open.** A wallet that is closed in those 15 s looks like one that is closed after a good send, and its resend is not delayed. Delaying all of
-those would withhold the outcome of most payments of short sessions for up to an hour of online time, which they may never have.
+**A wallet that was closed in those 15 s** looked like one that was closed after a good send. A transaction is now stored as unacknowledged, until an entry acknowledges a packet with it.
+The rule is that an outage delays every order of which a row could first reach the ledger at the reconnection. That also covers the queued rows of a partly paid list, which a tester had suspected, and
+which did leave at once. A short session whose packet was acknowledged is not delayed. It costs one commit per packet with a new transaction.
 
 **Cost.** A payment that executed just before the link failed learns its outcome up to an hour later, unless the user sends it directly.
 
-**Test.** `client.TestPaymentThatIsSignedEarlyInAnOutageIsDelayed`, `client.TestStoppedClockDoesNotHideTheOutageOfAWalletThatNeverConnected`.
+**Test.** `client.TestPaymentThatIsSignedEarlyInAnOutageIsDelayed`, `client.TestStoppedClockDoesNotHideTheOutageOfAWalletThatNeverConnected`,
+`TestResendOfAWalletClosedEarlyInAnOutageIsDelayed`, `TestRestOfAPartlyPaidListIsDelayed`, `TestAcknowledgedPaymentOfAClosedWalletIsNotDelayed`.

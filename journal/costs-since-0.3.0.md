@@ -50,7 +50,7 @@ Each `bug-*.md` has the reasons. docs/performance.md has the alternating runs of
 - Pinned exits: after three unanswered packets, half of those without a probe carry no request. No more data. An entry with the keys of a third of the middles held the last of 12 phones for 76 slots, not 36.
 - Fork check: about 1 kB more in each commit of an answer. A forked wallet must be restored into a new store.
 - Repeated headers: one more after a lost one; under `poisson`, in about a third of the slots.
-- Outages: a delay starts one slot later after a reconnection.
+- Outages: a delay starts one slot later after a reconnection. A list waits up to an hour of online time after each outage, and so does a payment in an app that needed over 30 s to connect, unless it is sent directly. One more commit per session, and one per packet with a new transaction.
 
 ## Time, storage and input
 

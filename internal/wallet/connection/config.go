@@ -27,6 +27,8 @@ type Wallet interface {
 	// BuildRequest is called once for each payload packet, Config.PrepareTime before it leaves at sendAt. The packet
 	// holds the request of the last call of submit before sendAt, and is otherwise cover. number is not 0.
 	BuildRequest(sendAt time.Time, submit func(number uint64, request []byte))
+	// HandleAcknowledgement is called when an entry has acknowledged the packet with a request.
+	HandleAcknowledgement(number uint64)
 	// HandleAnswer receives the exit's unverified answer to a request. An error is only counted.
 	HandleAnswer(number uint64, answer []byte) error
 	// AwaitsHeader reports whether HandleHeader is needed. It must neither block nor call the Connection.

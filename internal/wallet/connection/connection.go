@@ -58,6 +58,8 @@ type Connection struct {
 	fork error
 	// heightAdvancedAt is when the verified height last rose.
 	heightAdvancedAt time.Time
+	// firstSessionAt is zero until an entry has accepted the phone.
+	firstSessionAt time.Time
 
 	entries  entrySelector
 	schedule schedule
@@ -270,6 +272,7 @@ func (c *Connection) handleTransport(now time.Time, data []byte) bool {
 		source.unacknowledgedCount = 0
 		c.acknowledgedCount.Add(1)
 		c.recordArrival(event)
+		c.reportAcknowledgement(event.Acknowledged)
 	}
 	if event.Frame != nil && c.handleFrame(now, source, event.Frame) != nil {
 		c.usage.Drops++

@@ -375,6 +375,9 @@ func (c *Connection) adoptSession(now time.Time, adopted *session) {
 		state.previous, state.previousUntil = old, now.Add(c.genesis.Parameters.BlockInterval)
 		c.usage.EntryChanges++
 	}
+	if c.firstSessionAt.IsZero() {
+		c.firstSessionAt = now
+	}
 	c.scheduleUDPRetry(now, adopted)
 	state.current, state.standby, state.refusal = adopted, nil, nil
 	state.attempts = slices.DeleteFunc(state.attempts, func(pending *attempt) bool { return !pending.provesHeight })

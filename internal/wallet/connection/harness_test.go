@@ -62,6 +62,8 @@ func (w *testWallet) HandleFork(err error) { panic(err) } // These tests certify
 func (w *testWallet) AwaitsHeader() bool   { return false }
 func (w *testWallet) HandleHeader() error  { return nil }
 
+func (w *testWallet) HandleAcknowledgement(uint64) {}
+
 func (w *testWallet) BuildRequest(_ time.Time, submit func(uint64, []byte)) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

@@ -97,6 +97,16 @@ func (t *replyTracker) computeHealth() float64 {
 	return 1 - float64(bits.OnesCount32(t.losses))/healthWindow
 }
 
+// reportAcknowledgement tells the wallet if frame, which an entry has acknowledged, held a request.
+func (c *Connection) reportAcknowledgement(frame []byte) {
+	uplink, _ := message.DecodeUplink(frame) // The phone has encoded it.
+	for _, awaited := range c.replies.awaited {
+		if awaited.tag == uplink.Tag && awaited.requestNumber != 0 {
+			go c.wallet.HandleAcknowledgement(awaited.requestNumber)
+		}
+	}
+}
+
 // handleReply ignores a reply that does not open: a mix replaces a missing reply with such a dummy.
 func (c *Connection) handleReply(tag uint8, reply []byte) {
 	for index, awaited := range c.replies.awaited {

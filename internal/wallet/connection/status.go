@@ -18,10 +18,12 @@ type Status struct {
 	Entry            int
 	UsesFallback     bool
 	NetworkTime      time.Time
-	Height           uint64
-	RTT, Lead        time.Duration
-	PathHealth       float64
-	Usage            Usage
+	// FirstSessionAt is the local time at which an entry first accepted this Connection, or zero.
+	FirstSessionAt time.Time
+	Height         uint64
+	RTT, Lead      time.Duration
+	PathHealth     float64
+	Usage          Usage
 	// Forecast is nil unless the Connection is Ready and the chain advances.
 	Forecast *Forecast
 }
@@ -60,6 +62,7 @@ func (c *Connection) GetStatus() Status {
 	now, state := time.Now(), &c.entries
 	status := Status{Height: c.lightClient.Header().Height, PathHealth: c.replies.computeHealth(), Usage: c.usage}
 	if current := state.current; current != nil {
+		status.FirstSessionAt = c.firstSessionAt
 		status.Connected, status.Entry = c.socket != nil && state.mode != searchBackups, int(current.entry)
 		status.NetworkTime, status.RTT = current.ToNetworkTime(now.Add(-c.sendDelay/2)), max(current.RTT()-c.sendDelay, 0)
 		status.UsesFallback = current.endpoint.isFallback
