@@ -14,7 +14,11 @@
 
 **Test.** `phonelink.TestForgedFloodBlocksNeitherStatusRequestsNorLookups`. Without the fix the phone gets no datagram.
 
-**Open, with expected-failure tests** (known-mix 13 and 14; no fix was attempted).
+**Two amplifications by a faulty validator** (known-mix 13 and 14).
 
-- A peer's false loss reports make a validator send its replies 5.4 times: `mesh.TestKnownIssueFalseLossReportsMultiplyReplies`.
-- One lookup of a false transition transfers 134 kB: `phonelink.TestKnownIssueFalseTransitionIsDownloadedCompletely`.
+| how it showed | fix | cost | test |
+|---|---|---|---|
+| False loss reports made a validator send its replies 5.4 times | Replies get the ratio of class 0: half of the new bytes, after 128 kB | Beyond a third of loss, further repairs wait for timeouts | `mesh.TestFalseLossReportsDoNotMultiplyReplies` |
+| One lookup of a false transition transferred 134 kB | The phone verifies the block proof in the first chunk | One more pairing per long transition | `connection.TestFalseTransitionIsAbandonedAtItsFirstChunk` |
+
+A validator can still append false bytes to the true proof of a change that the phone lacks, since no header holds that change's size. That ends with the first honest answer.

@@ -162,6 +162,20 @@ func (c *LightClient) AddTransition(object []byte) error {
 	return nil
 }
 
+// CheckTransitionPrefix returns an error unless prefix starts with a certified header that ends the current roster, as
+// an argument of AddTransition must.
+func (c *LightClient) CheckTransitionPrefix(prefix []byte) error {
+	reader, roster := wire.NewReader(prefix), c.rosters.Roster
+	proof := ReadBlockProof(reader)
+	if err := reader.Err(); err != nil {
+		return err
+	}
+	if proof.Header.RosterEpoch != roster.Epoch+1 {
+		return fmt.Errorf("transition leads to roster epoch %d, expected %d", proof.Header.RosterEpoch, roster.Epoch+1)
+	}
+	return proof.Verify(c.verifier.scheme, c.verifier.genesis.ID(), roster)
+}
+
 func (c *LightClient) addMixKeys(object []byte) error {
 	table, err := wire.Decode(object, ReadMixKeyTable)
 	if err != nil {

@@ -24,6 +24,8 @@ const (
 	// The peers share totalRepeatBurstBytes equally.
 	repeatCreditDivisor   = 2
 	totalRepeatBurstBytes = 6 << 20
+	// ClassReply has the same ratio for each peer, after replyRepeatBurstBytes.
+	replyRepeatBurstBytes = 128 << 10
 	// probeBurst size probes cover one search.
 	probeBurst, probeInterval = 32, 4 * time.Second
 )
@@ -32,8 +34,8 @@ const (
 type overheadBudget struct {
 	// controlFullAt is when the bucket of control bytes is full again.
 	controlFullAt instant
-	// repeatDebtBytes is the used part of the burst of repetitions.
-	repeatDebtBytes int
+	// repeatDebtBytes and replyDebtBytes are the used parts of the bursts of repetitions in ClassMix and ClassReply.
+	repeatDebtBytes, replyDebtBytes int
 
 	probeLimiter, sessionLimiter, challengeLimiter, answerLimiter ratelimit.Limiter
 }
@@ -52,20 +54,29 @@ func (b *overheadBudget) creditControl(receivedSize int) {
 }
 
 // admitRepeat reports whether s may repeat size bytes because its peer reports a loss or a restart, and charges them.
-// Only ClassMix is limited, since it precedes votes and peers choose its volume and its recipients.
+// ClassMix and ClassReply are limited, since peers choose their volume and their recipients.
 func (m *Mesh) admitRepeat(s *stream, size int) bool {
-	if s.class != egress.ClassMix {
+	debtBytes, burstBytes := &s.peer.repeatDebtBytes, totalRepeatBurstBytes/len(m.peers)
+	if s.class == egress.ClassReply {
+		debtBytes, burstBytes = &s.peer.replyDebtBytes, replyRepeatBurstBytes
+	} else if s.class != egress.ClassMix {
 		return true
 	}
-	if s.peer.repeatDebtBytes >= totalRepeatBurstBytes/len(m.peers) {
+	if *debtBytes >= burstBytes {
 		return false
 	}
-	s.peer.repeatDebtBytes += size
+	*debtBytes += size
 	return true
 }
 
+// creditRepeats follows the queueing of newSize bytes. A slot's replies are queued before their first loss, so their
+// credit can exceed the burst.
 func (s *stream) creditRepeats(newSize int) {
-	if s.class == egress.ClassMix {
-		s.peer.repeatDebtBytes = max(s.peer.repeatDebtBytes-newSize/repeatCreditDivisor, 0)
+	switch p, credit := s.peer, newSize/repeatCreditDivisor; s.class {
+	case egress.ClassMix:
+		p.repeatDebtBytes = max(p.repeatDebtBytes-credit, 0)
+	case egress.ClassReply:
+		p.replyDebtBytes = max(p.replyDebtBytes-credit, -s.queuedBytes/repeatCreditDivisor)
+	default:
 	}
 }

@@ -182,6 +182,8 @@ type slowLookupSocket struct {
 	receive func(netip.AddrPort, []byte)
 	// isRepeat is indexed by a request's header.
 	isRepeat map[string]bool
+	// prefix starts each chunk.
+	prefix *[]byte
 }
 
 func (s slowLookupSocket) Send(to netip.AddrPort, data []byte) {
@@ -195,9 +197,52 @@ func (s slowLookupSocket) Send(to netip.AddrPort, data []byte) {
 		response := slices.Clone(data)
 		response[0] = lookupResponseType
 		binary.BigEndian.PutUint16(response[headerSize:], math.MaxUint16)
+		copy(response[headerSize+2:], *s.prefix)
 		time.AfterFunc(faultStep, func() { s.receive(to, response) })
 	}
 	s.isRepeat[header] = true
+}
+
+func (p *testPhone) addSlowLookups(address netip.AddrPort, prefix *[]byte) {
+	listen := p.settings.Listen
+	p.settings.Listen = func(receive func(netip.AddrPort, []byte)) (Socket, error) {
+		socket, err := listen(receive)
+		return slowLookupSocket{socket, address, receive, map[string]bool{}, prefix}, err
+	}
+}
+
+func (p *testPhone) countLookups() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.entries.lookups)
+}
+
+func TestFalseTransitionIsAbandonedAtItsFirstChunk(t *testing.T) {
+	for name, buildPrefix := range map[string]func(proof chain.BlockProof) []byte{
+		"zeros":                  func(chain.BlockProof) []byte { return nil },
+		"block without a change": func(proof chain.BlockProof) []byte { return proof.Append(nil) },
+		"uncertified change": func(proof chain.BlockProof) []byte {
+			proof.Header.RosterEpoch++
+			return proof.Append(nil)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runBalancedNetwork(t, func(n *testNetwork) {
+				phone, address := n.newPhoneOfEntry(0, lossless, 0), netip.MustParseAddrPort("10.0.0.99:7400")
+				var prefix []byte
+				phone.addSlowLookups(address, &prefix)
+				phone.start().waitForEntry(0, slotLength)
+				time.Sleep(2 * slotLength)
+				n.Update(func() { prefix = buildPrefix(n.Chain.Proof) })
+				phone.mutex.Lock()
+				phone.startLookup(time.Now(), endpoint{address: address})
+				phone.mutex.Unlock()
+				if time.Sleep(2 * faultStep); phone.countLookups() > 0 {
+					n.t.Error("the download continues after its first chunk")
+				}
+			})
+		})
+	}
 }
 
 // The entry withholds a roster change, without which no other entry can prove that it is ahead. A faulty validator
@@ -207,20 +252,22 @@ func TestSlowLookupsDoNotDelayARosterChange(t *testing.T) {
 		t.Run(fmt.Sprint(slowCount), func(t *testing.T) {
 			runBalancedNetwork(t, func(n *testNetwork) {
 				phone, address := n.newPhoneOfEntry(0, lossless, 0), netip.MustParseAddrPort("10.0.0.99:7400")
-				listen := phone.settings.Listen
-				phone.settings.Listen = func(receive func(netip.AddrPort, []byte)) (Socket, error) {
-					socket, err := listen(receive)
-					return slowLookupSocket{socket, address, receive, map[string]bool{}}, err
-				}
+				var prefix []byte
+				phone.addSlowLookups(address, &prefix)
 				phone.start().waitForEntry(0, slotLength)
 				time.Sleep(3 * slotLength)
+				n.Update(func() { n.Validators[0].IsPartitioned = true })
+				n.changeParameters(func(parameters *chain.Parameters) { parameters.SnapshotBlocks++ })
+				n.Update(func() { prefix = n.Chain.Transitions[0].Proof.Append(nil) })
 				phone.mutex.Lock()
 				for range slowCount {
 					phone.startLookup(time.Now(), endpoint{address: address})
 				}
 				phone.mutex.Unlock()
-				n.Update(func() { n.Validators[0].IsPartitioned = true })
-				n.changeParameters(func(parameters *chain.Parameters) { parameters.SnapshotBlocks++ })
+				time.Sleep(2 * faultStep)
+				if count := phone.countLookups(); count < slowCount {
+					n.t.Fatalf("%d lookups are in progress, expected at least %d", count, slowCount)
+				}
 				phone.sendRequest()
 				phone.waitForAnswer(maxSlotsPerFaultyEntry * slotLength)
 			})

@@ -28,6 +28,8 @@ type lookup struct {
 	// hasProgress is set if the validator has answered since roundAt, when the lookup was started or last repeated.
 	hasProgress bool
 	roundAt     time.Time
+	// hasValidPrefix is set once the first chunk of the transition of epoch is verified.
+	hasValidPrefix bool
 }
 
 // lookupState is the part of entrySelector that follows the roster without an entry.
@@ -101,6 +103,11 @@ func (c *Connection) handleLookupResponse(now time.Time, data []byte) bool {
 	}
 	pending := state.lookups[index]
 	transition, isFinished := pending.AddResponse(data)
+	if !isFinished && !pending.hasValidPrefix && c.lightClient.CheckTransitionPrefix(transition) != nil {
+		c.usage.Drops++
+		state.lookups = slices.Delete(state.lookups, index, index+1)
+		return true
+	}
 	if isFinished && (pending.epoch != c.lightClient.GetView().Roster.Epoch || !c.adoptTransition(now, transition)) {
 		state.lookups = slices.Delete(state.lookups, index, index+1)
 		return true
@@ -109,7 +116,7 @@ func (c *Connection) handleLookupResponse(now time.Time, data []byte) bool {
 		pending.epoch++
 		pending.Lookup = phonelink.NewLookup(pending.epoch)
 	}
-	pending.hasProgress = true
+	pending.hasProgress, pending.hasValidPrefix = true, !isFinished
 	c.sendDatagram(pending.to, pending.BuildRequest())
 	return true
 }

@@ -1,17 +1,15 @@
 package mesh
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/transport/egress"
 )
 
-// A faulty peer reports every datagram as lost. Only ClassMix limits retransmissions to a share of the new bytes.
-func TestKnownIssueFalseLossReportsMultiplyReplies(t *testing.T) {
-	const messageSize, step, stepCount, maxFactor, maxKnownFactor = 4000, 20 * time.Millisecond, 300, 2, 8
+// A faulty peer reports every datagram as lost.
+func TestFalseLossReportsDoNotMultiplyReplies(t *testing.T) {
+	const messageSize, step, stepCount, maxFactor = 4000, 20 * time.Millisecond, 300, 2
 	runNetwork(t, 2, 0, func(t *testing.T, n *testNetwork) {
 		sender, sentBytes := n.nodes[0], 0
 		n.setFilter(func(_, to int, data []byte) bool {
@@ -32,12 +30,8 @@ func TestKnownIssueFalseLossReportsMultiplyReplies(t *testing.T) {
 			advanceClock(step)
 		}
 		n.setFilter(nil)
-		var violation error
-		if factor := float64(sentBytes) / (stepCount * messageSize); factor == 0 || factor > maxKnownFactor {
-			t.Fatalf("the replies were sent %.1f times, expected over 0 and at most %d", factor, maxKnownFactor)
-		} else if factor > maxFactor {
-			violation = fmt.Errorf("the replies were sent %.1f times, expected at most %d", factor, maxFactor)
+		if factor := float64(sentBytes) / (stepCount * messageSize); factor == 0 || factor > maxFactor {
+			t.Errorf("the replies were sent %.1f times, expected over 0 and at most %d", factor, maxFactor)
 		}
-		knownissue.ExpectFailure(t, violation)
 	})
 }
