@@ -9,7 +9,7 @@ them. `keys/unused` was an empty file.
 
 **Fix.**
 - A disk is confirmed by a trusted third, or by every member after 6 s, in which a later member presents its roster (bug-later-rosters.md).
-- `keys/origin` records inodes, birth times and change times. A file-level copy needs the trusted third, and is no witness until then.
+- `keys/origin` records inodes and birth times. A file-level copy needs the trusted third, and is no witness until then.
 - An unchecked disk may vote in a restart that its operator approves in that process. Stale validators follow it, and a known copy may
   approve, only with `--disk-is-current`. Without that flag, a power loss with one member gone and one disk lost could never be
   recovered: by its messages it equals the tester's case of one old copy among the approvers.
@@ -36,10 +36,21 @@ silent faulty member can force that restart. Moving a third of the directories d
 **Tests.** `replica/restored_test.go`, `replica/knownissue_test.go`, `node/origin_linux_test.go`, and the simulator's `rollback` check. Seven
 tests required blocks after a power loss with one member down. That member now answers the probe first, with no height and no witness.
 
-## Change times decide wrongly in both directions (open)
+## Change times decided wrongly in both directions
 
-A later language-model tester showed that `chmod -R 700` after a restore with `cp -a` hides it, and that a `chown -R` or `cp -al` which
-changes nothing marks a stopped directory as a copy (`TestKnownIssueNewModeHidesARestoreInPlace`, `TestKnownIssueUnchangedModeMarksACopy`).
-Two fixes were considered and not built. Counting every new change time closes the first case and widens the second. A marker file that
-is renamed at each start and block needs no change time, since a restore in place brings an older name back beside the new one; but a
-backup of a running validator can miss it, unless it is taken from a list of several.
+A later language-model tester showed that `chmod -R 700` after a restore with `cp -a` hid it, and that a `chown -R` or `cp -al` which
+changes nothing marked a stopped directory as a copy. `rsync --inplace` skipped the constant marker, and so was never noticed.
+
+**Fix.** Change times are no longer read. `data/origin.marker` holds its own inode and birth time, and a new file replaces it after each
+block and at a stop. A restore either creates a file or writes an earlier file's identity into the present one. The marker needs no
+other file to be valid, so no crash leaves a mismatch, and its name always exists, so a backup of a running validator has it. Rotating
+names would lack both. It also holds the signing height, for a backup from before there was a marker. `keys/origin` now records
+`keys/unused` in place of the identity file, whose restore in place only its change time had shown.
+
+**Limits.** A backup and a SIGKILL within one block leave the same marker; that is a rollback within the open height. Without birth times
+only the inode differs, and a file system may reuse it.
+
+**Cost.** Two fsyncs a block, on their own goroutine.
+
+**Tests.** `TestNewModeDoesNotHideARestoreInPlace`, `TestUnchangedModeAndHardLinksMarkNoCopy`, `TestInterruptedFirstRecordMarksNoCopy`,
+`TestKeysFromBeforeTheInstallationAreACopy`, `TestSigningStateBelowARecordedHeightIsACopy`, `inprocess.TestRunningValidatorOutdatesItsBackups`.

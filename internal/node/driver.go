@@ -83,13 +83,9 @@ func (n *Node) stepReplica() error {
 
 func (n *Node) publishStatus() {
 	status := n.replica.GetStatus()
-	n.replicaStatus.Store(&status)
-	state := n.chainState.Load()
-	if status.Disk == protocol.DiskTrusted.String() {
-		select {
-		case n.diskTrusted <- struct{}{}:
-		default:
-		}
+	previous, state := n.replicaStatus.Swap(&status), n.chainState.Load()
+	if status.Disk == protocol.DiskTrusted.String() && (previous == nil || previous.Disk != status.Disk || previous.Height != status.Height) {
+		n.trustedTipChanged.notify()
 	}
 	isServing := status.CaughtUp && status.Disk != protocol.DiskUnchecked.String() && status.Member && n.clock.IsSynchronized() && len(state.Keys) > 0 &&
 		state.Directory.Roster.Format == chain.CurrentFormat

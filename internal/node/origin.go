@@ -1,117 +1,154 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/bilvana/mixledger/internal/consensus/signer"
+	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
-// A restored backup has the contents of a directory that was merely offline, but the file system shows that its files
-// were created or overwritten since. A snapshot of the volume leaves no such trace, so only peers can detect it.
+// A restored backup has the contents of a directory that was merely offline, but it cannot restore a file's inode and
+// birth time, and no change of metadata alters those. A snapshot of the volume keeps them, so only peers can detect it.
 
 const (
-	// originFile identifies the files that were last known to be current. An earlier release's directory has neither it
-	// nor originMarkerFile, and counts as the original.
+	// originFile identifies the signing state, or unusedMarkerFile before there is one. An earlier release's directory has neither it nor
+	// originMarkerFile, and counts as the original.
 	originFile = KeysDirectory + "/origin"
-	// originMarkerFile is never modified, so its change time shows a restore in place.
+	// originMarkerFile identifies itself, and a new file replaces it after each block. A restore over the old files
+	// therefore writes the identity of an earlier file into it.
 	originMarkerFile = DataDirectory + "/origin.marker"
-	// originRefreshInterval lets a running validator accept changes of metadata, such as those of a backup tool.
-	originRefreshInterval = 10 * time.Second
 )
 
 type fileIdentity struct {
-	Inode      uint64 `json:"inode"`
-	BirthTime  int64  `json:"birth_time_ns"`
-	ChangeTime int64  `json:"change_time_ns"`
-	// Access holds the owner, group and mode. A change of those explains a new ChangeTime.
-	Access [3]uint32 `json:"access"`
+	Inode     uint64 `json:"inode"`
+	BirthTime int64  `json:"birth_time_ns"`
+}
+
+// originRecord is the content of originFile.
+type originRecord struct {
+	Files map[string]fileIdentity `json:"files"`
+	// HasMarker is set only after originMarkerFile is durable.
+	HasMarker bool `json:"has_marker"`
+}
+
+// originMarker is the content of originMarkerFile.
+type originMarker struct {
+	Self fileIdentity `json:"self"`
+	// SigningHeight had been reached by the signing state. It exposes a restore that omits the marker.
+	SigningHeight uint64 `json:"signing_height"`
 }
 
 // listFileIdentities omits the files that do not exist.
 func listFileIdentities(directory string) map[string]fileIdentity {
 	identities := make(map[string]fileIdentity)
-	for name, isConstant := range map[string]bool{
-		KeysDirectory + "/" + identityFile: true, originMarkerFile: true,
-		DataDirectory + "/" + signer.FileName + ".0": false, DataDirectory + "/" + signer.FileName + ".1": false,
+	for _, name := range [...]string{
+		KeysDirectory + "/" + unusedMarkerFile, DataDirectory + "/" + signer.FileName + ".0", DataDirectory + "/" + signer.FileName + ".1",
 	} {
 		if identity, err := readFileIdentity(filepath.Join(directory, name)); err == nil {
-			if !isConstant {
-				identity.ChangeTime = 0
-			}
 			identities[name] = identity
 		}
 	}
 	return identities
 }
 
-func readOrigin(directory string) (recorded map[string]fileIdentity, err error) {
-	data, err := os.ReadFile(filepath.Join(directory, originFile))
+func readOriginFile[T any](directory, name string) (content T, err error) {
+	data, err := os.ReadFile(filepath.Join(directory, name))
 	if err == nil {
-		err = json.Unmarshal(data, &recorded)
+		err = json.Unmarshal(data, &content)
 	}
-	return recorded, err
+	return content, err
 }
 
-// DetectCopy reports whether a file of a node directory has been replaced or overwritten since RecordOrigin.
+// DetectCopy reports whether a file of a node directory has been replaced or restored since RecordOrigin.
 func DetectCopy(directory string) bool {
+	record, recordErr := readOriginFile[originRecord](directory, originFile)
 	current := listFileIdentities(directory)
-	recorded, err := readOrigin(directory)
-	for name, expected := range recorded {
-		if actual := current[name]; actual.Inode != expected.Inode || actual.BirthTime != expected.BirthTime ||
-			actual.ChangeTime != expected.ChangeTime && actual.Access == expected.Access {
+	for name, expected := range record.Files {
+		if current[name] != expected {
 			return true
 		}
 	}
-	_, hasMarker := current[originMarkerFile]
-	return err != nil && (hasMarker || !errors.Is(err, fs.ErrNotExist))
+	marker, markerErr := readOriginFile[originMarker](directory, originMarkerFile)
+	if errors.Is(markerErr, fs.ErrNotExist) {
+		return record.HasMarker || recordErr != nil && !errors.Is(recordErr, fs.ErrNotExist)
+	}
+	identity, _ := readFileIdentity(filepath.Join(directory, originMarkerFile)) // It is zero where it is unsupported.
+	return recordErr != nil || markerErr != nil || marker.Self != identity
+}
+
+// readMinSigningHeight returns originMarker.SigningHeight, or 0 if there is no readable marker.
+func readMinSigningHeight(directory string) uint64 {
+	marker, _ := readOriginFile[originMarker](directory, originMarkerFile)
+	return marker.SigningHeight
 }
 
 // RecordOrigin declares that the files of a node directory are current.
-func RecordOrigin(directory string) error {
-	_, dataErr := os.Stat(filepath.Join(directory, DataDirectory))
-	if _, err := os.Stat(filepath.Join(directory, originMarkerFile)); err != nil && dataErr == nil {
-		if err := writeFile(directory, originMarkerFile, []byte("see keys/origin\n")); err != nil {
-			return err
-		}
+func RecordOrigin(directory string) error { return recordOrigin(directory, 0) }
+
+// recordOrigin never turns an original into a copy, at whichever write it is interrupted.
+func recordOrigin(directory string, signingHeight uint64) error {
+	_, markerErr := os.Stat(filepath.Join(directory, originMarkerFile))
+	record := originRecord{Files: listFileIdentities(directory), HasMarker: markerErr == nil}
+	if err := saveOriginRecord(directory, record); err != nil {
+		return err
 	}
-	current := listFileIdentities(directory)
-	if recorded, err := readOrigin(directory); err == nil && maps.Equal(recorded, current) {
+	data, err := vfs.OpenOS(filepath.Join(directory, DataDirectory))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := replaceOriginMarker(directory, data, signingHeight); err != nil {
+		return err
+	}
+	record.HasMarker = true
+	return saveOriginRecord(directory, record)
+}
+
+func saveOriginRecord(directory string, record originRecord) error {
+	saved, err := readOriginFile[originRecord](directory, originFile)
+	if err == nil && saved.HasMarker == record.HasMarker && maps.Equal(saved.Files, record.Files) {
 		return nil
 	}
-	data, err := json.Marshal(current)
+	content, err := json.Marshal(record)
 	if err != nil {
 		return err
 	}
-	return writeFile(directory, originFile, data)
+	return writeFile(directory, originFile, content)
 }
 
-// recordTrustedOrigin makes the directory the original once the replica trusts its disk. It stops following the files
-// if one is replaced, since the replica still writes to the old one.
+func replaceOriginMarker(directory string, data vfs.FS, signingHeight uint64) error {
+	return vfs.StreamFileAtomic(data, filepath.Base(originMarkerFile), func(file *io.OffsetWriter) error {
+		identity, _ := readFileIdentity(filepath.Join(directory, originMarkerFile+vfs.TemporarySuffix)) // As in DetectCopy.
+		return json.NewEncoder(file).Encode(originMarker{identity, signingHeight})
+	})
+}
+
+// recordTrustedOrigin makes the directory the original once the replica trusts its disk, and then replaces the marker
+// after each block and at the end. It stops if files are restored meanwhile, so that the next start checks them.
 func (n *Node) recordTrustedOrigin(ctx context.Context) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-n.diskTrusted:
-	}
-	err := RecordOrigin(n.directory)
-	trusted := listFileIdentities(n.directory)
-	isSameFile := func(a, b fileIdentity) bool { return a.Inode == b.Inode && a.BirthTime == b.BirthTime }
-	for err == nil {
+	for isRecorded := false; ; isRecorded = true {
 		select {
 		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(originRefreshInterval):
+			if !isRecorded {
+				return ctx.Err()
+			}
+		case <-n.trustedTipChanged:
 		}
-		if maps.EqualFunc(trusted, listFileIdentities(n.directory), isSameFile) {
-			err = RecordOrigin(n.directory)
+		if isRecorded && DetectCopy(n.directory) {
+			n.logger.Warn("files of the node directory have been replaced; the next start treats it as a copy")
+			return nil
+		}
+		if err := recordOrigin(n.directory, n.replicaStatus.Load().SigningHeight); err != nil || ctx.Err() != nil {
+			return cmp.Or(err, ctx.Err())
 		}
 	}
-	return err
 }

@@ -6,8 +6,5 @@ import "golang.org/x/sys/unix"
 func readFileIdentity(path string) (fileIdentity, error) {
 	var status unix.Statx_t
 	err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &status)
-	return fileIdentity{
-		Inode: status.Ino, BirthTime: status.Btime.Sec*1e9 + int64(status.Btime.Nsec), ChangeTime: status.Ctime.Sec*1e9 + int64(status.Ctime.Nsec),
-		Access: [3]uint32{status.Uid, status.Gid, uint32(status.Mode)},
-	}, err
+	return fileIdentity{Inode: status.Ino, BirthTime: status.Btime.Sec*1e9 + int64(status.Btime.Nsec)}, err
 }

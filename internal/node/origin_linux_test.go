@@ -2,7 +2,6 @@ package node
 
 import (
 	"errors"
-	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,7 +9,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/lab/knownissue"
+	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
 // installFixtureGenesis installs a network that has started.
@@ -65,12 +64,9 @@ func TestRestoreInPlaceIsDetectedAndANewModeIsNot(t *testing.T) {
 	}{
 		"new mode":       {func(directory string) error { return os.Chmod(filepath.Join(directory, originMarkerFile), 0o400) }, false},
 		"without origin": {func(directory string) error { return os.RemoveAll(filepath.Join(directory, originFile)) }, true},
-		"overwritten": {func(directory string) (err error) {
-			// The file system's clock advances in ticks.
-			for before := listFileIdentities(directory); err == nil && maps.Equal(before, listFileIdentities(directory)); {
-				err = os.WriteFile(filepath.Join(directory, originMarkerFile), []byte("restored"), 0o600)
-			}
-			return err
+		"without marker": {func(directory string) error { return os.Remove(filepath.Join(directory, originMarkerFile)) }, true},
+		"overwritten": {func(directory string) error {
+			return os.WriteFile(filepath.Join(directory, originMarkerFile), []byte("restored"), 0o600)
 		}, true},
 	} {
 		directory := initTestDirectory(t)
@@ -81,32 +77,69 @@ func TestRestoreInPlaceIsDetectedAndANewModeIsNot(t *testing.T) {
 	}
 }
 
-// changeMarkerMode repeats chmod until the file system's clock has advanced.
+// clockTick exceeds the resolution of the file system's timestamps.
+const clockTick = 20 * time.Millisecond
+
 func changeMarkerMode(t *testing.T, directory string, mode os.FileMode) {
-	for before := listFileIdentities(directory); maps.Equal(before, listFileIdentities(directory)); {
-		requireFixtureStep(t, "chmod", os.Chmod(filepath.Join(directory, originMarkerFile), mode))
+	time.Sleep(clockTick)
+	requireFixtureStep(t, "chmod", os.Chmod(filepath.Join(directory, originMarkerFile), mode))
+}
+
+// After two replacements the marker may have its first inode again.
+func TestNewModeDoesNotHideARestoreInPlace(t *testing.T) {
+	for blockCount := 1; blockCount <= 2; blockCount++ {
+		directory := initTestDirectory(t)
+		requireFixtureStep(t, "install", installFixtureGenesis(directory))
+		backup, err := os.ReadFile(filepath.Join(directory, originMarkerFile))
+		requireFixtureStep(t, "back up", err)
+		for range blockCount {
+			time.Sleep(clockTick)
+			requireFixtureStep(t, "record", RecordOrigin(directory))
+		}
+		requireFixtureStep(t, "restore", os.WriteFile(filepath.Join(directory, originMarkerFile), backup, 0o600))
+		if changeMarkerMode(t, directory, 0o700); !DetectCopy(directory) {
+			t.Errorf("the directory counts as the original after a restore over %d blocks", blockCount)
+		}
 	}
 }
 
-func TestKnownIssueNewModeHidesARestoreInPlace(t *testing.T) {
-	directory := initTestDirectory(t)
-	requireFixtureStep(t, "install", installFixtureGenesis(directory))
-	requireFixtureStep(t, "restore", os.WriteFile(filepath.Join(directory, originMarkerFile), []byte("restored"), 0o600))
-	changeMarkerMode(t, directory, 0o700)
-	var violation error
-	if !DetectCopy(directory) {
-		violation = errors.New("the restored directory counts as the original")
-	}
-	knownissue.ExpectFailure(t, violation)
-}
-
-func TestKnownIssueUnchangedModeMarksACopy(t *testing.T) {
+func TestUnchangedModeAndHardLinksMarkNoCopy(t *testing.T) {
 	directory := initTestDirectory(t)
 	requireFixtureStep(t, "install", installFixtureGenesis(directory))
 	changeMarkerMode(t, directory, 0o600)
-	var violation error
+	requireFixtureStep(t, "link", os.Link(filepath.Join(directory, originMarkerFile), filepath.Join(t.TempDir(), "link")))
 	if DetectCopy(directory) {
-		violation = errors.New("the intact directory counts as a copy")
+		t.Error("the intact directory counts as a copy")
 	}
-	knownissue.ExpectFailure(t, violation)
+}
+
+// The directory is that of an earlier release, and each step is one more write of its first recordOrigin.
+func TestInterruptedFirstRecordMarksNoCopy(t *testing.T) {
+	directory := initTestDirectory(t)
+	requireFixtureStep(t, "install", installFixtureGenesis(directory))
+	data, err := OpenDataDirectory(directory)
+	requireFixtureStep(t, "open", errors.Join(err, os.Remove(filepath.Join(directory, originFile)), os.Remove(filepath.Join(directory, originMarkerFile))))
+	for index, step := range []func() error{
+		func() error { return saveOriginRecord(directory, originRecord{Files: listFileIdentities(directory)}) },
+		func() error { return writeFile(directory, originMarkerFile+vfs.TemporarySuffix, []byte("{")) },
+		func() error { return replaceOriginMarker(directory, data, 0) },
+		func() error { return RecordOrigin(directory) },
+	} {
+		if requireFixtureStep(t, "write", step()); DetectCopy(directory) {
+			t.Errorf("the directory counts as a copy after step %d", index)
+		}
+	}
+}
+
+// The keys are restored over the old ones, and everything else is lost.
+func TestKeysFromBeforeTheInstallationAreACopy(t *testing.T) {
+	directory := initTestDirectory(t)
+	backup := copyFixture(t, directory)
+	requireFixtureStep(t, "install", installFixtureGenesis(directory))
+	requireFixtureStep(t, "wipe", errors.Join(os.RemoveAll(filepath.Join(directory, DataDirectory)), os.Remove(filepath.Join(directory, GenesisFile))))
+	restoreFile(t, directory, backup, originFile)
+	restoreFile(t, directory, backup, "keys/unused")
+	if requireFixtureStep(t, "install again", installFixtureGenesis(directory)); !DetectCopy(directory) {
+		t.Error("the new signing state of used keys counts as the original")
+	}
 }

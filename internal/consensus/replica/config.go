@@ -62,6 +62,8 @@ type Config struct {
 	Network Network
 	// IsCopy means that the files of FS are known to be copies, as those of a restored backup are.
 	IsCopy bool
+	// MinSigningHeight is an earlier Status.SigningHeight of FS. A lower signing state counts as a copy.
+	MinSigningHeight uint64
 	// Seed selects peers and the nonce of the start-up probe. It must differ
 	// between starts of one validator.
 	Seed uint64
@@ -117,6 +119,8 @@ type Status struct {
 	Disk string `json:"disk"`
 	// DiskIsCopy reports that an unchecked disk is known to be a copy.
 	DiskIsCopy bool `json:"disk_is_copy,omitempty"`
+	// SigningHeight is the height of the signing state.
+	SigningHeight uint64 `json:"-"`
 	// Voters holds the members, this one included, that it reaches and that may sign. VotingStake is their stake.
 	Voters      chain.Bitmap `json:"voters"`
 	VotingStake uint64       `json:"voting_stake"`

@@ -127,6 +127,8 @@ type testNode struct {
 	id        chain.ValidatorID
 	fs, keyFS *vfs.Memory
 	isCopy    bool
+	// minSigningHeight is Config.MinSigningHeight.
+	minSigningHeight uint64
 	// failure is the error that stopped the replica. It fails the test unless isFailureExpected is set.
 	failure           error
 	isFailureExpected bool
@@ -205,7 +207,7 @@ func (node *testNode) start() {
 		Signer: node.getSigner(), Scheme: cmp.Or[chain.Scheme](n.scheme, additiveScheme{}), FS: node.fs, KeyFS: node.keyFS, Network: node,
 		Seed: n.random.Uint64(), OnCommit: n.checkCommit, UplinkBitsPerSecond: uplinkBitsPerSecond, AccountsPerRange: n.accountsPerRange,
 		OnExecute:     func(Executed) { node.executedAt = n.now.Add(node.getComputationTime()) },
-		GetResumeTime: func() time.Time { return node.resumedAt }, IsCopy: node.isCopy,
+		GetResumeTime: func() time.Time { return node.resumedAt }, IsCopy: node.isCopy, MinSigningHeight: node.minSigningHeight,
 	}, n.now)
 	n.requireNoError(err)
 	node.Replica, node.failure = replica, nil

@@ -157,8 +157,8 @@ func (r *Replica) GetStatus() Status {
 	return Status{
 		Height: tip.proof.Header.Height, Round: int32(round.number),
 		CaughtUp: r.guard.isCaughtUp(), Abstaining: !r.guard.maySign(), Disk: r.guard.signer.GetDiskState().String(),
-		DiskIsCopy: r.guard.signer.IsUnconfirmedCopy(),
-		Voters:     voters, VotingStake: tip.roster.SumStake(voters), VotingClaimants: r.peers.listVoters(),
+		DiskIsCopy: r.guard.signer.IsUnconfirmedCopy(), SigningHeight: r.guard.signer.GetRecord().Height,
+		Voters: voters, VotingStake: tip.roster.SumStake(voters), VotingClaimants: r.peers.listVoters(),
 		RestartApprovers: r.current.listEntered(chain.RestartRound + 1),
 		Member:           tip.self != noValidator, ID: tip.self, NextProposer: round.proposerID,
 		SignedStake: tip.roster.SumStake(tip.proof.Certificate.Signers), TotalStake: tip.roster.TotalStake(),

@@ -276,3 +276,22 @@ func TestOtherTransitionOfAStoredEpochIsAFork(t *testing.T) {
 	node.CompareTransition(second.now, first.readTransition(first.nodes[0], 0))
 	second.requireForkReport(node)
 }
+
+func TestSigningStateBelowARecordedHeightIsACopy(t *testing.T) {
+	n := startNetwork(t, 4)
+	n.runBlocks(2)
+	for _, isRestored := range []bool{false, true} {
+		restore := takeBackups(n.nodes...)
+		if isRestored {
+			n.runBlocks(1)
+		}
+		for _, node := range n.nodes {
+			node.minSigningHeight = node.GetStatus().SigningHeight
+		}
+		if restore(); isRestored {
+			n.requireNoVotes()
+		} else {
+			n.runBlocks(1)
+		}
+	}
+}

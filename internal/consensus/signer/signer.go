@@ -35,6 +35,8 @@ type Config struct {
 	FS      vfs.FS
 	// IsCopy means that the files of FS are known to be copies.
 	IsCopy bool
+	// MinHeight is a Record.Height that FS is known to have reached. A lower one implies IsCopy.
+	MinHeight uint64
 	// Nonce ties replies to this process. It must differ between starts of one validator.
 	Nonce uint64
 	// Logger and CountEvent may be nil.
@@ -114,6 +116,7 @@ func Open(config Config) (*Signer, error) {
 	if err := s.loadState(); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
+	s.config.IsCopy = config.IsCopy || s.state.record.Height < config.MinHeight
 	if record := s.state.record; !s.state.isStale && IsRestartRound(record.State.Round) {
 		s.approvedHeight = record.Height
 	}
