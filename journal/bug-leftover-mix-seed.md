@@ -8,6 +8,3 @@
 **Fix.** A start removes such files, also those of earlier releases. It costs nothing.
 
 **Test.** `TestStartRemovesTheMixSeedOfAnInterruptedSave`.
-
-**Open.** A removed validator keeps its vote key until its operator erases it (`TestKnownIssueRemovedValidatorErasesItsVoteKey`). No fix
-was tried yet: the same keys can be readmitted today, so an automatic erasure also needs a rule that refuses them.

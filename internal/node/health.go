@@ -137,6 +137,8 @@ func (s *Status) assessHealth() {
 func (s *Status) findProblem() string {
 	isUnchecked := s.Replica.Disk == protocol.DiskUnchecked.String()
 	switch {
+	case s.KeyErased:
+		return "removed: its vote key is erased"
 	case s.Removed:
 		return fmt.Sprintf("removed: not a member of roster epoch %d", s.LatestRosterEpoch)
 	case s.LatestRosterEpoch > s.RosterEpoch && s.isInLatestRoster:

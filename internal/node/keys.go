@@ -3,6 +3,7 @@ package node
 import (
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -26,6 +27,14 @@ const (
 type identity struct {
 	VoteSeed chain.Key `json:"vote_seed"`
 	LinkKey  chain.Key `json:"link_key"`
+	// Erased is set if VoteSeed has been replaced by zeros.
+	Erased *erasedKey `json:"erased,omitempty"`
+}
+
+// erasedKey is what remains of the vote key of a validator that is no member of RosterEpoch.
+type erasedKey struct {
+	VoteKey     chain.VoteKey `json:"vote_key"`
+	RosterEpoch uint32        `json:"roster_epoch"`
 }
 
 // keyFile is the stored form of a secret.
@@ -68,13 +77,27 @@ func loadSecret[T any](directory, name string) (secret T, err error) {
 	return file.Secret, nil
 }
 
+// ErrKeyErased reports the directory of a removed validator.
+var ErrKeyErased = errors.New("the vote key has been erased")
+
 // LoadVoteKey returns the vote key in a node directory.
 func LoadVoteKey(directory string) (*bls.PrivateKey, error) {
 	keys, err := loadSecret[identity](directory, identityFile)
 	if err != nil {
 		return nil, err
 	}
+	if keys.Erased != nil {
+		return nil, fmt.Errorf("%w: %s is no member of roster epoch %d, and can join again only with a new directory", ErrKeyErased, directory, keys.Erased.RosterEpoch)
+	}
 	return bls.DeriveKey(keys.VoteSeed), nil
+}
+
+func eraseVoteSeed(directory string, erased erasedKey) error {
+	keys, err := loadSecret[identity](directory, identityFile)
+	if err != nil {
+		return err
+	}
+	return saveSecret(directory, identityFile, identity{LinkKey: keys.LinkKey, Erased: &erased})
 }
 
 // validatorKeys are the secrets of one validator.

@@ -38,6 +38,9 @@ type removalQueue struct {
 func (n *Node) submitRosterChange(ctx context.Context, change chain.CertifiedChange, skipsHistoryCheck bool) error {
 	directory := n.chainState.Load().Directory
 	next, err := directory.CheckChange(&n.scheme, n.genesis.ID(), change)
+	if err == nil {
+		err = n.checkRetiredKeys(directory.Roster, change.Change)
+	}
 	if err != nil {
 		return err
 	}

@@ -33,6 +33,8 @@ type Status struct {
 	LatestRosterEpoch uint32 `json:"latest_roster_epoch"`
 	Removed           bool   `json:"removed,omitempty"`
 	isInLatestRoster  bool
+	// KeyErased reports that the validator has erased its vote key after its removal.
+	KeyErased bool `json:"key_erased,omitempty"`
 	// HandoverPending reports that the validator is outside the latest roster, and may hold the only certificate of the
 	// change to it.
 	HandoverPending bool `json:"handover_pending,omitempty"`
@@ -129,6 +131,7 @@ func (n *Node) GetStatus() Status {
 	latest := n.links.Load().Latest
 	_, status.isInLatestRoster = latest.FindVoteKey(n.signer.PublicKey())
 	status.LatestRosterEpoch, status.Removed = latest.Epoch, status.Name != "" && latest.Epoch > roster.Epoch && !status.isInLatestRoster
+	status.KeyErased = n.signer.privateKey.Load() == nil
 	status.Members, status.Condition = n.listMembers(state.Directory, state.Self, replicaStatus)
 	applyLinkReports(status.Members, n.linkReports.listReports(roster))
 	status.HandoverPending, _ = n.checkHandover()

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/node"
 	"github.com/bilvana/mixledger/internal/storage/store"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
@@ -71,14 +70,51 @@ func TestRemovalThatWasAcceptedInAHaltWaitsUntilTheHistoryIsRepaired(t *testing.
 	})
 }
 
-func TestKnownIssueRemovedValidatorErasesItsVoteKey(t *testing.T) {
+func TestRemovedValidatorErasesItsVoteKey(t *testing.T) {
+	for name, isOffline := range map[string]bool{"running": false, "offline": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			Run(t, 4, func(t *testing.T, n *Network) {
+				removed := n.Genesis.Members[3]
+				if isOffline {
+					n.StopValidators(3)
+				}
+				n.submitChange(chain.RosterChange{Remove: []string{removed.Name}})
+				if isOffline {
+					n.StartValidators(3)
+				}
+				time.Sleep(3 * time.Minute)
+				for index, expected := range []error{nil, nil, nil, node.ErrKeyErased} {
+					if _, err := node.LoadVoteKey(n.Validators[index].Directory); !errors.Is(err, expected) {
+						t.Fatalf("validator %d: LoadVoteKey returned %v, expected %v", index, err, expected)
+					}
+				}
+				n.StopValidators(3)
+				n.StartValidators(3)
+				n.WaitForStatus(3, "the handover", func(status node.Status) bool {
+					return status.KeyErased && status.VoteKey == removed.VoteKey && status.MayStop()
+				})
+				change := chain.RosterChange{Epoch: 1, Upsert: []chain.Member{removed}}
+				if _, err := n.GetAdmin(0).SubmitChange(t.Context(), change, n.approveChange(change)); err == nil || !strings.Contains(err.Error(), "removed earlier") {
+					t.Fatalf("the readmission returned %v, expected a refusal", err)
+				}
+			})
+		})
+	}
+}
+
+func TestValidatorKeepsItsVoteKeyWhileItWaitsToJoin(t *testing.T) {
 	Run(t, 4, func(t *testing.T, n *Network) {
+		n.StopValidators(3)
 		n.submitChange(chain.RosterChange{Remove: []string{n.Genesis.Members[3].Name}})
-		time.Sleep(5 * time.Minute)
-		var violation error
-		if _, err := node.LoadVoteKey(n.Validators[3].Directory); err == nil {
-			violation = errors.New("the retired vote key is still on the disk")
-		}
-		knownissue.ExpectFailure(t, violation)
+		directory, initialized := n.Validators[3].Directory, t.TempDir()
+		_, err := node.InitDirectory(initialized, node.InitOptions{Name: "new", Address: n.Genesis.Members[3].Address, Stake: 1})
+		n.RequireNoError(errors.Join(err, os.RemoveAll(filepath.Join(directory, node.KeysDirectory)), os.RemoveAll(filepath.Join(directory, node.DataDirectory))))
+		n.RequireNoError(os.Rename(filepath.Join(initialized, node.KeysDirectory), filepath.Join(directory, node.KeysDirectory)))
+		n.StartValidators(3)
+		n.WaitForStatus(3, "the latest roster", func(status node.Status) bool { return status.LatestRosterEpoch == 1 && status.MayStop() })
+		time.Sleep(3 * time.Minute)
+		_, err = node.LoadVoteKey(directory)
+		n.RequireNoError(err)
 	})
 }

@@ -1,6 +1,7 @@
 package inprocess
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -50,6 +51,9 @@ func (n *Network) approveChange(change chain.RosterChange) (approvals []operator
 	n.RequireNoError(err)
 	for _, validator := range n.Validators {
 		key, err := node.LoadVoteKey(validator.Directory)
+		if errors.Is(err, node.ErrKeyErased) {
+			continue
+		}
 		n.RequireNoError(err)
 		if _, isMember := roster.FindVoteKey(key.PublicKey()); isMember {
 			signature := key.Sign(change.SignBytes(n.Genesis.ID()))
