@@ -26,7 +26,7 @@ I undid that. Copies that run by the end of the first slot do launch.
 **The boundary.** Take two runs. In one, all validators lose power at time t. In the other they continue, and every signer of the next
 block then returns to a volume snapshot of t. If no later member runs, all disks and messages are equal in both. A protocol that resumes in
 the first run reverts the block in the second. The testers' case with all four restored passes only because it copies files. The same
-argument covers a quorum's snapshots from before the first vote, within the day in which a quorum may launch; a false
+argument covers a false
 `--disk-is-current`; and a plain approval by a quorum of snapshots. Witnesses of an open height are still only in memory: storing them
 would put an fsync on each received vote, and I did not try it.
 
@@ -54,3 +54,13 @@ only the inode differs, and a file system may reuse it.
 
 **Tests.** `TestNewModeDoesNotHideARestoreInPlace`, `TestUnchangedModeAndHardLinksMarkNoCopy`, `TestInterruptedFirstRecordMarksNoCopy`,
 `TestKeysFromBeforeTheInstallationAreACopy`, `TestSigningStateBelowARecordedHeightIsACopy`, `inprocess.TestRunningValidatorOutdatesItsBackups`.
+
+## Snapshots from before the launch
+
+For a day after the genesis time, a quorum of keys that had never signed confirmed each other. A quorum that returned to volume snapshots
+from before its first vote looks the same, and started again at block 1. The day is gone: after the first slot, height 0 has the rule of
+every other height. **Cost:** a network whose quorum starts late needs every founder, or a restart.
+`TestVolumeSnapshotsFromBeforeTheLaunchRevertNoBlock`, `TestLateLaunchNeedsEveryMemberOrARestart`.
+
+Copied directories that first start after that slot stay refused (`TestKnownIssueCopiesThatStartAfterTheGenesisTimeDoNotLaunch`). Their
+files, clocks and messages equal those of a network that ran and was then restored everywhere from the same copies.

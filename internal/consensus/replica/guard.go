@@ -15,8 +15,6 @@ const (
 	probeInterval, probeSpacing = time.Second, 10 * time.Millisecond
 	// votingRefreshInterval repairs a lost announcement that this validator can vote.
 	votingRefreshInterval = 30 * time.Second
-	// launchPeriod is how long after the genesis time a quorum may start the chain without the other members.
-	launchPeriod = 24 * time.Hour
 )
 
 // guard decides whether the validator may sign, and exchanges the probes and announcements that this takes.
@@ -105,18 +103,8 @@ func (g *guard) extractWitness(from chain.ValidatorID, data []byte) {
 	}
 }
 
-func (g *guard) getNetworkAge() signer.NetworkAge {
-	switch age := g.clock.getNetworkTime().Sub(g.config.Genesis.Time); {
-	case age < g.parameters.BlockInterval:
-		return signer.NetworkStarting
-	case age < launchPeriod:
-		return signer.NetworkLaunching
-	}
-	return signer.NetworkEstablished
-}
-
 func (g *guard) update() {
-	g.signer.SetNetworkAge(g.getNetworkAge())
+	g.signer.SetLaunching(g.clock.getNetworkTime().Sub(g.config.Genesis.Time) < g.parameters.BlockInterval)
 	g.recordError(g.signer.Update(g.clock.now, g.clock.hasReached))
 	if current := (permission{g.maySign(), g.mayRestart(), g.isCaughtUp(), g.signer.IsStale()}); current != g.permission {
 		g.permission = current

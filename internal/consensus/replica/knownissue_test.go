@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -35,12 +36,21 @@ func TestKnownIssueVolumeSnapshotsOfEveryMemberRevertBlocks(t *testing.T) {
 	knownissue.ExpectFailure(t, n.findRevertedBlock(restore))
 }
 
-func TestKnownIssueVolumeSnapshotsFromBeforeTheLaunchRevertItsFirstDay(t *testing.T) {
+// The disks and messages equal those of backups from before the first vote that are restored on every member.
+func TestKnownIssueCopiesThatStartAfterTheGenesisTimeDoNotLaunch(t *testing.T) {
 	n := startNetwork(t, 4)
-	restore := takeBackups(n.nodes[:3]...)
-	n.runLoadedBlocks(2)
-	n.nodes[3].stop()
-	knownissue.ExpectFailure(t, n.findRevertedBlock(restore))
+	restore := takeBackups(n.nodes...)
+	for _, node := range n.nodes {
+		node.stop()
+		node.isCopy = true
+	}
+	n.runFor(time.Minute)
+	restore()
+	var violation error
+	if n.runFor(time.Minute); n.getHeight() == 0 {
+		violation = errors.New("the network has no block a minute after every member started")
+	}
+	knownissue.ExpectFailure(t, violation)
 }
 
 func TestKnownIssueApproverWhoFalselyClaimsACurrentDiskRevertsBlocks(t *testing.T) {

@@ -92,9 +92,6 @@ func TestBackupsFromBeforeTheFirstVoteDoNotLaunchAgain(t *testing.T) {
 			node.stop()
 			node.isCopy = isCopy
 		}
-		if !isCopy {
-			n.runFor(launchPeriod)
-		}
 		restore()
 		n.requireNoVotes()
 	}
@@ -293,5 +290,31 @@ func TestSigningStateBelowARecordedHeightIsACopy(t *testing.T) {
 		} else {
 			n.runBlocks(1)
 		}
+	}
+}
+
+func TestVolumeSnapshotsFromBeforeTheLaunchRevertNoBlock(t *testing.T) {
+	n := startNetwork(t, 4)
+	restore := takeBackups(n.nodes[:3]...)
+	n.runLoadedBlocks(2)
+	n.nodes[3].stop()
+	n.requireNoError(n.findRevertedBlock(restore))
+}
+
+func TestLateLaunchNeedsEveryMemberOrARestart(t *testing.T) {
+	for _, hasAllMembers := range []bool{false, true} {
+		n := startNetwork(t, 4)
+		restore := takeBackups(n.nodes[:3]...)
+		for _, node := range n.nodes {
+			node.stop()
+		}
+		n.runFor(time.Minute)
+		restore()
+		if n.requireNoVotes(); hasAllMembers {
+			n.nodes[3].start()
+		} else {
+			n.approveRestart(n.nodes[:3]...)
+		}
+		n.runToHeight(3, time.Minute)
 	}
 }

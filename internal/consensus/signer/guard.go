@@ -219,12 +219,11 @@ func (s *Signer) checkReplies(now time.Time, hasReached func(time.Time) bool) {
 	if reached != roster.Occupied() && !hasWaitedUntil(s.quorumAt.Add(probeGrace)) {
 		return
 	}
-	isFirstStart := s.networkAge != NetworkEstablished && s.tip.Height == 0 && s.state.record.Height == 0
+	isFirstStart := s.isLaunching && s.tip.Height == 0 && s.state.record.Height == 0
 	hasHeardAll := reached.Subtract(ahead) == roster.Occupied() && s.state.record.Height <= s.tip.Height+2
 	s.isSynchronized = true
 	s.isConfirmed = s.isConfirmed || roster.IncludesHonest(roster.SumStake(trusted)) ||
-		isFirstStart && s.networkAge == NetworkStarting ||
-		!s.config.IsCopy && (hasHeardAll || isFirstStart) && hasWaitedUntil(s.startedAt.Add(LaterRosterWait))
+		isFirstStart || !s.config.IsCopy && hasHeardAll && hasWaitedUntil(s.startedAt.Add(LaterRosterWait))
 	s.isChecked = s.isConfirmed && roster.IsQuorum(roster.SumStake(reached.Subtract(s.listStalePeers())))
 }
 
@@ -232,19 +231,10 @@ func (s *Signer) markTrusted() {
 	s.isSynchronized, s.isConfirmed, s.isChecked, s.checkAt = true, true, true, time.Time{}
 }
 
-// NetworkAge classifies the time since genesis, which shortens the check of a key that has never signed.
-type NetworkAge uint8
-
-// The ages.
-const (
-	NetworkEstablished NetworkAge = iota
-	NetworkLaunching              // a quorum's replies suffice
-	NetworkStarting               // no later roster can exist either
-)
-
-// SetNetworkAge replaces the age, which is NetworkEstablished at first.
-func (s *Signer) SetNetworkAge(age NetworkAge) {
-	s.networkAge, s.hasNewInput = age, s.hasNewInput || age != s.networkAge
+// SetLaunching reports whether the network's first slot has yet to end. No block can have been lost before that, so a
+// quorum's replies confirm a key that has never signed.
+func (s *Signer) SetLaunching(isLaunching bool) {
+	s.isLaunching, s.hasNewInput = isLaunching, s.hasNewInput || isLaunching != s.isLaunching
 }
 
 // listStalePeers returns the members whose latest reply says that they have lost signing state.

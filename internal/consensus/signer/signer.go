@@ -77,7 +77,7 @@ type Signer struct {
 	// startedAt is the time of the first Update, and quorumAt is when a quorum's replies first counted. checkAt is
 	// the end of the wait that alone delays the check, or zero.
 	startedAt, quorumAt, checkAt           time.Time
-	networkAge                             NetworkAge
+	isLaunching                            bool
 	isSynchronized, isConfirmed, isChecked bool
 	// approvedHeight is the first height of the operator's approval of a restart, or 0.
 	approvedHeight uint64
