@@ -27,8 +27,7 @@ I undid that. Copies that run by the end of the first slot do launch.
 block then returns to a volume snapshot of t. If no later member runs, all disks and messages are equal in both. A protocol that resumes in
 the first run reverts the block in the second. The testers' case with all four restored passes only because it copies files. The same
 argument covers a false
-`--disk-is-current`; and a plain approval by a quorum of snapshots. Witnesses of an open height are still only in memory: storing them
-would put an fsync on each received vote, and I did not try it.
+`--disk-is-current`; and a plain approval by a quorum of snapshots.
 
 **Cost.** After over two-thirds of the stake stops at once, the chain needs every member, and 6 s from their starts, or a restart. One
 silent faulty member can force that restart. Moving a third of the directories during a power loss needs one too.
@@ -64,3 +63,11 @@ every other height. **Cost:** a network whose quorum starts late needs every fou
 
 Copied directories that first start after that slot stay refused (`TestKnownIssueCopiesThatStartAfterTheGenesisTimeDoNotLaunch`). Their
 files, clocks and messages equal those of a network that ran and was then restored everywhere from the same copies.
+
+## Witnesses of an open height
+
+They were only in memory, so a validator that was rolled back within a height voted there again if its peers had restarted too. They are
+now saved 0.75 s after a change, if the height is still open. A vote that is younger at a power loss is like one that was still in the
+network, which nobody can witness; a lock on it is in its holder's signing state at once. Only the next height's votes are saved: a
+vote of another chain, far above the tip, would otherwise keep its signer stale after the recovery from a fork. **Cost:** at most one fsync
+in 0.75 s. `TestPowerLossOnAllKeepsTheWitnessesOfAnOpenHeight`.

@@ -20,9 +20,10 @@ const (
 // guard decides whether the validator may sign, and exchanges the probes and announcements that this takes.
 type guard struct {
 	scope
-	signer   *signer.Signer
-	isBehind func() bool
-	links    *blocksync.Links
+	signer    *signer.Signer
+	witnesses *signer.WitnessFile
+	isBehind  func() bool
+	links     *blocksync.Links
 	// approvalsV2 holds what the validator has signed for restarts with an earlier release.
 	approvalsV2 []approvalV2
 	// isInRestartRound means that the machine is in a restart round, or that a third of the stake claims to be.
@@ -41,6 +42,7 @@ func (g *guard) setTip(t *tip) {
 		Height: t.proof.Header.Height, Certificate: t.getCertificate(), SigningRoster: t.signingRoster, Roster: t.roster,
 		HasUnrecordedVotes: hasOpenApprovalV2(g.approvalsV2, t), HasLaterRoster: g.links.HasLaterRoster(),
 	})
+	g.witnesses.Restore()
 }
 
 // maySign reports whether the validator may vote and propose in an ordinary round of the current height. Only a
@@ -111,6 +113,8 @@ func (g *guard) update() {
 		g.emit(permissionChanged)
 	}
 }
+
+func (g *guard) saveWitnesses() { g.recordError(g.witnesses.Update(g.clock.now, g.clock.hasReached)) }
 
 func (g *guard) sendProbe() {
 	if g.signer.GetDiskState() != protocol.DiskTrusted && g.clock.isDue(g.nextProbe) {

@@ -71,27 +71,6 @@ func TestKnownIssueApproverWhoFalselyClaimsACurrentDiskRevertsBlocks(t *testing.
 	}))
 }
 
-func TestKnownIssuePowerLossOnAllErasesTheWitnessesOfAnOpenHeight(t *testing.T) {
-	n := startWithoutCollectors(t, 4)
-	n.runBlocks(2)
-	restored := n.nodes[0]
-	restore := takeBackups(restored)
-	n.filter = func(from, _ chain.ValidatorID, message protocol.Message) bool {
-		return from == restored.id || message.GetKind() != protocol.KindVote && message.GetKind() != protocol.KindStatus
-	}
-	n.runUntil(2*slotLength, "a vote", func() bool { return restored.highestVoteHeight == 3 })
-	n.runFor(time.Second)
-	takeBackups(n.nodes[1:]...)()
-	restore()
-	clear(n.votes)
-	n.runUntil(slotLength, "the end of the check", func() bool { return restored.guard.signer.GetDiskState() != protocol.DiskUnchecked })
-	var violation error
-	if restored.guard.maySign() {
-		violation = fmt.Errorf("validator %d may sign at a height at which it has lost a vote", restored.id)
-	}
-	knownissue.ExpectFailure(t, violation)
-}
-
 // A stale approver's process ends after the intact validators have locked the restart block.
 func TestKnownIssueInterruptedRecoveryNeedsASecondRestart(t *testing.T) {
 	n := startNetwork(t, 4)

@@ -56,6 +56,9 @@ func (r *Replica) openFiles() (err error) {
 	if err != nil {
 		return err
 	}
+	if g.witnesses, err = signer.OpenWitnessFile(config.FS, g.signer); err != nil {
+		return err
+	}
 	if g.approvalsV2, err = readApprovalsV2(config.FS, config.KeyFS); err != nil {
 		return err
 	}
@@ -108,6 +111,9 @@ func (r *Replica) Close() error {
 	}
 	if r.store.blocks != nil {
 		errs = append(errs, r.store.blocks.Close())
+	}
+	if r.guard.witnesses != nil {
+		errs = append(errs, r.guard.witnesses.Close())
 	}
 	if r.guard.signer != nil {
 		errs = append(errs, r.guard.signer.Close())

@@ -73,6 +73,7 @@ func (r *Replica) listTasks() []task {
 		{r.downloadBlocks, roundChanges | suspectsChanged | messageReceived | certificateAdded | proposalProgressed | blockAdded | downloadConsumed},
 		{r.server.Poll, requestQueued},
 		{r.store.scrubSnapshot, roundEntered},
+		{r.guard.saveWitnesses, messageReceived | certificateAdded | roundEntered},
 	}
 }
 

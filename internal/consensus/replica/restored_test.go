@@ -318,3 +318,22 @@ func TestLateLaunchNeedsEveryMemberOrARestart(t *testing.T) {
 		n.runToHeight(3, time.Minute)
 	}
 }
+
+func TestPowerLossOnAllKeepsTheWitnessesOfAnOpenHeight(t *testing.T) {
+	n := startWithoutCollectors(t, 4)
+	n.runBlocks(2)
+	restored := n.nodes[0]
+	restore := takeBackups(restored)
+	n.filter = func(from, _ chain.ValidatorID, message protocol.Message) bool {
+		return from == restored.id || message.GetKind() != protocol.KindVote && message.GetKind() != protocol.KindStatus
+	}
+	n.runUntil(2*slotLength, "a vote", func() bool { return restored.highestVoteHeight == 3 })
+	n.runFor(time.Second)
+	takeBackups(n.nodes[1:]...)()
+	restore()
+	clear(n.votes)
+	n.runUntil(slotLength, "the end of the check", func() bool { return restored.guard.signer.GetDiskState() != protocol.DiskUnchecked })
+	if restored.guard.maySign() {
+		t.Fatalf("validator %d may sign at a height at which it has lost a vote", restored.id)
+	}
+}

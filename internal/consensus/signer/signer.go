@@ -74,6 +74,8 @@ type Signer struct {
 
 	// hasNewInput means that a reply or a tip has arrived since the last Update.
 	hasNewInput bool
+	// hasNewWitness is cleared by WitnessFile.
+	hasNewWitness bool
 	// startedAt is the time of the first Update, and quorumAt is when a quorum's replies first counted. checkAt is
 	// the end of the wait that alone delays the check, or zero.
 	startedAt, quorumAt, checkAt           time.Time

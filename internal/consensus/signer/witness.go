@@ -13,15 +13,15 @@ type witness struct {
 	roster      *chain.Roster // gives the keys of certificate.Signers; nil for a single vote, which has none
 }
 
-func (p *peer) keepWitness(w witness) {
-	if p.witness.certificate == nil || CompareVotes(w.certificate.Vote, p.witness.certificate.Vote) > 0 {
-		p.witness = w
+func (s *Signer) keepWitness(key chain.VoteKey, w witness) {
+	if p := s.getPeer(key); p.witness.certificate == nil || CompareVotes(w.certificate.Vote, p.witness.certificate.Vote) > 0 {
+		p.witness, s.hasNewWitness = w, true
 	}
 }
 
 // RecordVote keeps the own vote of the validator with vote key from. That validator verifies it when it asks for it.
 func (s *Signer) RecordVote(from chain.VoteKey, vote *protocol.Vote) {
-	s.getPeer(from).keepWitness(witness{certificate: &protocol.Certificate{Vote: vote.Vote, Signature: vote.Signature}})
+	s.keepWitness(from, witness{certificate: &protocol.Certificate{Vote: vote.Vote, Signature: vote.Signature}})
 }
 
 // RecordCertificate keeps a certificate that roster has verified as the witness of each signer, this validator
@@ -32,7 +32,7 @@ func (s *Signer) RecordCertificate(roster *chain.Roster, certificate *protocol.C
 	}
 	for id := range certificate.Signers.Intersect(roster.Occupied()).All() {
 		if key := roster.Members[id].VoteKey; key != s.state.key {
-			s.getPeer(key).keepWitness(witness{certificate, roster})
+			s.keepWitness(key, witness{certificate, roster})
 		} else if s.isLostVote(certificate.Vote) {
 			s.markStale(certificate.Vote.Height)
 		}
