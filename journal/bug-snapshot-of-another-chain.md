@@ -15,8 +15,11 @@ its transitions with those of the members that it cannot link to.
 My first version restarted the comparison whenever another snapshot was complete too, so each reply caused more requests. Simulator seed
 74386 showed it (`TestTwoCompleteSnapshotsCauseNoRequestStorm`).
 
-**Limits.** Only the validator that meets the conflict stops, so the other chain may run on. If no holder has that block, as after a week in a large network, the snapshot is installed. The stored blocks stay, and a
-backfill next to them still reports the fork.
+**Limits.** After a week in a large network no holder has that block whole, and the snapshot was installed unchecked. Every validator
+keeps the proofs of coded blocks, so it now answers with the proof alone (`TestArchivedProofExposesTheSnapshotOfAnotherChain`). If no
+holder has even that, the messages of both chains are equal, and waiting would stall an honest validator for good. The snapshot is then
+installed (`TestKnownIssueSnapshotOfAnotherChainIsInstalledIfNoHolderHasTheLastHeader`), after the old state is saved in a file that nothing
+removes (`TestStateIsPreservedUnlessAPeerConfirmsTheLastBlock`). A backfill next to the stored blocks still reports the fork.
 
 **Cost.** One round trip per installed snapshot, and up to two block reads per backfilled block.
 

@@ -66,6 +66,7 @@ func (n *Node) openHistory() error {
 	n.pages.maxBytes = maxPrefetchedBytes
 	n.updateHistoryTip()
 	n.replica.SetBackfillFilter(n.history.NeedsBackfill)
+	n.replica.SetProofArchive(n.history.ReadProof)
 	return nil
 }
 

@@ -53,6 +53,8 @@ type Host interface {
 	InstallCandidate(block *Block)
 	// InstallBlock receives the certified block of the next height.
 	InstallBlock(block *Block)
+	// PreserveState stores the current state for good. It precedes a snapshot that may be of another chain.
+	PreserveState()
 	// InstallSnapshot returns an error if content does not match proof, which is verified.
 	InstallSnapshot(proof chain.BlockProof, content *wire.Reader) error
 }

@@ -44,7 +44,7 @@ type ancestryCheck struct {
 }
 
 // checkAncestry reports whether the complete snapshot d may replace the state. That is also so if no holder has the
-// block, and the backfill then compares the chains.
+// last block's proof. The state is then preserved, and the backfill compares the chains.
 func (c *Client) checkAncestry(d *download) (mayInstall bool) {
 	if c.height == 0 {
 		return true
@@ -52,6 +52,9 @@ func (c *Client) checkAncestry(d *download) (mayInstall bool) {
 	a := &c.ancestry
 	defer func() {
 		if mayInstall {
+			if !a.isConfirmed {
+				c.host.PreserveState()
+			}
 			*a = ancestryCheck{}
 		}
 	}()
@@ -91,10 +94,14 @@ func (c *Client) handleAncestryChunk(from chain.ValidatorID, chunk *protocol.Chu
 	}
 	a.pending.Clear(from)
 	a.answered.Set(from)
-	switch header := chunk.Proof.Header; {
+	proof := chunk.Proof
+	if archived, err := wire.Decode(chunk.Data, chain.ReadBlockProof); chunk.Size == 0 && err == nil {
+		proof = archived
+	}
+	switch header := proof.Header; {
 	case header == a.header:
 		a.isConfirmed, a.deadline = true, c.config.GetTime().Add(ancestryGrace)
-	case header.Height == a.header.Height && c.isSnapshotCertified(chunk.Proof):
+	case header.Height == a.header.Height && c.isSnapshotCertified(proof):
 		a.err = NewForkError(header, header.Height)
 	}
 	return true

@@ -22,6 +22,9 @@ const (
 // Server answers chunk requests, and divides the uplink among them and the requests of QueueRequest.
 type Server struct {
 	fairQueue
+	// ReadArchivedProof returns the encoded proof of a block that findRecord lacks, or nil. It may be nil.
+	ReadArchivedProof func(height uint64) []byte
+
 	config     Config
 	findRecord func(protocol.ObjectID) (store.Record, bool)
 	objects    []*servedObject // least recently used first
@@ -62,6 +65,9 @@ func (s *Server) serveChunk(to chain.ValidatorID, request *protocol.ChunkRequest
 		// A request past the end gets the size too, which contradicts the source that claimed a larger one.
 		chunk.Size, chunk.Proof = len(object.content), object.proof
 		chunk.Data = object.content[min(offset, len(object.content)):min(offset+protocol.ChunkSize, len(object.content))]
+	} else if request.Object.Kind == protocol.ObjectBlock && request.Index == 0 && s.ReadArchivedProof != nil {
+		chunk.Data = s.ReadArchivedProof(request.Object.Number)
+		cost = len(chunk.Data) * store.HeightsPerSegment / diskReadDiscount // It reads the proofs of a whole segment.
 	}
 	s.config.Send(to, chunk)
 	return cost + len(chunk.Data)

@@ -42,17 +42,26 @@ func (s *Snapshots) Write(now time.Time, proof chain.BlockProof, writeContent fu
 			kept, keptHeights = slices.Insert(kept, 0, snapshot), append(keptHeights, snapshot.offer.Height)
 		}
 	}
-	size, err := store.WriteSnapshot(s.fs, proof.Header.Height, func(output io.Writer) error {
-		if _, err := output.Write(proof.Append(nil)); err != nil {
-			return err
-		}
-		return writeContent(output)
-	}, keptHeights...)
+	size, err := store.WriteSnapshot(s.fs, proof.Header.Height, prependProof(proof, writeContent), keptHeights...)
 	if err == nil {
 		s.served = kept
 		s.addServed(proof, size)
 	}
 	return err
+}
+
+// Preserve is Write for a file that is neither served nor removed.
+func (s *Snapshots) Preserve(proof chain.BlockProof, writeContent func(io.Writer) error) error {
+	return store.PreserveSnapshot(s.fs, proof.Header.Height, prependProof(proof, writeContent))
+}
+
+func prependProof(proof chain.BlockProof, writeContent func(io.Writer) error) func(io.Writer) error {
+	return func(output io.Writer) error {
+		if _, err := output.Write(proof.Append(nil)); err != nil {
+			return err
+		}
+		return writeContent(output)
+	}
 }
 
 // Load passes the snapshot of height to adopt, and serves it if adopt succeeds.

@@ -69,7 +69,8 @@ func (c *ChunkRequest) readFrom(reader *wire.Reader) {
 	*c = ChunkRequest{readObjectID(reader), readInteger(reader, MaxSnapshotSize/ChunkSize)}
 }
 
-// Chunk answers a ChunkRequest. A Size of 0 means that the sender cannot serve the object.
+// Chunk answers a ChunkRequest. A Size of 0 means that the sender cannot serve the object. Data is then empty, or the
+// encoded proof of a block whose content has left the block log.
 type Chunk struct {
 	ChunkRequest
 	Size  int              // of the whole content

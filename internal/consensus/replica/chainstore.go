@@ -173,14 +173,25 @@ func (s *chainStore) scrubSnapshot() {
 	}
 }
 
-// writeSnapshot stores the state after the last block. Its content is the block's extension, the directory and the ledger.
+// writeSnapshot stores the state after the last block.
 func (s *chainStore) writeSnapshot() {
-	s.recordError(s.snapshots.Write(s.clock.now, s.proof, func(output io.Writer) error {
-		if _, err := output.Write(s.directory.Append(s.extension.Append(nil))); err != nil {
-			return err
-		}
-		return s.state.WriteSnapshot(output)
-	}))
+	s.recordError(s.snapshots.Write(s.clock.now, s.proof, s.writeSnapshotContent))
+}
+
+// preserveState stores that state in a file that only the operator removes.
+func (s *chainStore) preserveState() {
+	s.countSlowPath("state preserved")
+	s.logger.Warn("no peer has shown its block at the last stored height, so a snapshot may be of another chain; preserving the state",
+		"height", s.proof.Header.Height, "hash", s.proof.Header.Hash(), "file_prefix", store.PreservedPrefix)
+	s.recordError(s.snapshots.Preserve(s.proof, s.writeSnapshotContent))
+}
+
+// writeSnapshotContent writes the last block's extension, the directory and the ledger.
+func (s *chainStore) writeSnapshotContent(output io.Writer) error {
+	if _, err := output.Write(s.directory.Append(s.extension.Append(nil))); err != nil {
+		return err
+	}
+	return s.state.WriteSnapshot(output)
 }
 
 // writeSkippedSnapshot stores a replayed state if it is that of the last snapshot that was due. A crash has then

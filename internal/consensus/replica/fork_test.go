@@ -8,6 +8,8 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/blocksync"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
+	"github.com/bilvana/mixledger/internal/storage/store"
+	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
 // startForkedNetwork returns a network of blockCount blocks, and its stopped validator 3, whose disk holds three blocks
@@ -57,5 +59,59 @@ func TestBackfillDoesNotJoinTwoChains(t *testing.T) {
 	node.start()
 	if _, err := node.Blocks().Read(4); err == nil {
 		t.Fatal("block 4 of the other chain is stored")
+	}
+}
+
+// archiveBlocks has the running nodes serve only the proofs of the blocks below endHeight, or nothing of them.
+func (n *testNetwork) archiveBlocks(endHeight uint64, hasProofs bool) {
+	for _, node := range n.listRunning() {
+		host := syncHost{node.Replica}
+		config := blocksync.Config{Environment: syncEnvironment{node.environment}, Rosters: node.store.rosters, Snapshots: node.store.snapshots}
+		*node.server = *blocksync.NewServer(config, defaultUplinkBitsPerSecond, func(id protocol.ObjectID) (store.Record, bool) {
+			record, found := host.findRecord(id)
+			return record, found && id.Number >= endHeight
+		})
+		node.server.SetRoster(node.store.roster)
+		if hasProofs {
+			node.SetProofArchive(func(height uint64) []byte {
+				record, _ := host.r.ReadRecord(height)
+				return record.Proof
+			})
+		}
+	}
+}
+
+func TestArchivedProofExposesTheSnapshotOfAnotherChain(t *testing.T) {
+	n, node := startForkedNetwork(t, 17)
+	n.archiveBlocks(16, true)
+	node.start()
+	n.requireForkReport(node)
+	if node.start(); node.getHeight() != 3 {
+		t.Fatalf("validator opens at height %d, expected its own block 3", node.getHeight())
+	}
+}
+
+func TestStateIsPreservedUnlessAPeerConfirmsTheLastBlock(t *testing.T) {
+	const name = "snapshot-00000000000000000003.bin"
+	for _, hasProofs := range []bool{false, true} {
+		n := startNetwork(t, 4)
+		n.runLoadedBlocks(3)
+		node := n.nodes[3]
+		node.stop()
+		n.runToHeight(17, time.Hour)
+		n.archiveBlocks(16, hasProofs)
+		node.start()
+		n.runToHeight(33, time.Hour)
+		preserved, err := vfs.ReadFile(node.fs, store.PreservedPrefix+name)
+		if (err != nil) != hasProofs {
+			t.Fatalf("with hasProofs %v, reading the preserved state returned %v", hasProofs, err)
+		}
+		if !hasProofs {
+			disk := vfs.NewMemory()
+			n.requireNoError(vfs.WriteFileAtomic(disk, name, preserved))
+			if node.restartWith(disk); node.getHeight() != 3 {
+				t.Fatalf("the preserved state opens at height %d, expected 3", node.getHeight())
+			}
+		}
 	}
 }

@@ -94,7 +94,7 @@ func TestKnownIssueInterruptedRecoveryNeedsASecondRestart(t *testing.T) {
 	knownissue.ExpectFailure(t, violation)
 }
 
-func TestKnownIssueSnapshotOfAnotherChainIsInstalledIfNoHolderHasTheLastBlock(t *testing.T) {
+func TestKnownIssueSnapshotOfAnotherChainIsInstalledIfNoHolderHasTheLastHeader(t *testing.T) {
 	n, node := startForkedNetwork(t, 17)
 	n.filter = func(_, _ chain.ValidatorID, message protocol.Message) bool {
 		if chunk, isChunk := message.(*protocol.Chunk); isChunk && chunk.Object.Number < 16 {

@@ -26,6 +26,11 @@ func (r *Replica) SetBackfillFilter(needsSegment func(start uint64) bool) {
 	r.sync.SetBackfillFilter(needsSegment)
 }
 
+// SetProofArchive supplies the encoded proofs of the blocks that have left the block log. readProof returns nil for others.
+func (r *Replica) SetProofArchive(readProof func(height uint64) []byte) {
+	r.server.ReadArchivedProof = readProof
+}
+
 // RequestBackfill has the block of height fetched if it is corrupt, and the missing blocks from height on. It is safe
 // for concurrent use.
 func (r *Replica) RequestBackfill(height uint64) {
@@ -129,8 +134,13 @@ func (s syncHost) InstallBlock(downloaded *blocksync.Block) {
 	}
 }
 
+func (s syncHost) PreserveState() { s.r.store.preserveState() }
+
 func (s syncHost) InstallSnapshot(proof chain.BlockProof, content *wire.Reader) error {
 	r := s.r
+	if r.err != nil {
+		return r.err
+	}
 	if b := r.current.candidates.get(proof.Header.Hash()); b != nil {
 		// Installing the snapshot would delete the candidate, which may be the last honest copy of the block.
 		r.commitBlock(b, proof.Certificate, true)

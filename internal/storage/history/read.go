@@ -91,6 +91,16 @@ func (s *Service) ReadRecordPrivately(ctx context.Context, height uint64) (store
 	return s.readRecord(ctx, height, readPrivately)
 }
 
+// ReadProof returns the encoded chain.BlockProof of a block of a coded segment from the local share, or nil.
+func (s *Service) ReadProof(height uint64) []byte {
+	start := store.GetSegmentStart(height)
+	proofs, err := s.share.loadProofs(start)
+	if err != nil || height == 0 {
+		return nil
+	}
+	return proofs[height-getFirstHeight(start)]
+}
+
 func (s *Service) readRecord(ctx context.Context, height uint64, mode readMode) (store.Record, error) {
 	start := store.GetSegmentStart(height)
 	if height == 0 {

@@ -1,11 +1,13 @@
 package history
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/storage/store"
 )
 
 func TestPeersThatRefuseLateDelayOnlyTheFirstRows(t *testing.T) {
@@ -42,4 +44,21 @@ func TestPeersThatRefuseLateDelayOnlyTheFirstRows(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestProofOfACodedBlockIsReadLocally(t *testing.T) {
+	runWithOldSegment(t, listEqualStakes(12), func(t *testing.T, n *testNetwork) {
+		n.waitForShares()
+		n.requireWholeCopies(0)
+		service := n.validators[0].service
+		for _, height := range []uint64{1, store.HeightsPerSegment - 1} {
+			record, err := service.ReadRecord(t.Context(), height)
+			if actual := service.ReadProof(height); err != nil || !bytes.Equal(actual, record.Proof) {
+				t.Errorf("height %d: ReadProof returned %x, and ReadRecord %x, %v", height, actual, record.Proof, err)
+			}
+		}
+		if service.ReadProof(0) != nil || service.ReadProof(9*store.HeightsPerSegment) != nil {
+			t.Error("ReadProof returned the proof of a block that does not exist")
+		}
+	})
 }

@@ -10,6 +10,9 @@ import (
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
+// PreservedPrefix precedes the name of a snapshot in that of a file of PreserveSnapshot.
+const PreservedPrefix = "preserved-"
+
 const (
 	snapshotPrefix = "snapshot-"
 	snapshotSuffix = ".bin"
@@ -28,8 +31,28 @@ func WriteSnapshot(fs vfs.FS, height uint64, write func(io.Writer) error, keptHe
 	if err := removeSnapshotFiles(fs, abandoned, snapshotSuffix+vfs.TemporarySuffix); err != nil {
 		return 0, err
 	}
+	if size, err = writeSnapshotFile(fs, snapshotPrefix, height, write); err != nil {
+		return 0, err
+	}
+	heights, err := ListSnapshots(fs)
+	if err != nil {
+		return 0, err
+	}
+	obsolete := slices.DeleteFunc(heights[:max(0, len(heights)-retainedSnapshotCount)], func(other uint64) bool {
+		return other == height || slices.Contains(keptHeights, other)
+	})
+	return size, removeSnapshotFiles(fs, obsolete, snapshotSuffix)
+}
+
+// PreserveSnapshot is WriteSnapshot under a name that starts with PreservedPrefix, which nothing reads or removes.
+func PreserveSnapshot(fs vfs.FS, height uint64, write func(io.Writer) error) error {
+	_, err := writeSnapshotFile(fs, PreservedPrefix+snapshotPrefix, height, write)
+	return err
+}
+
+func writeSnapshotFile(fs vfs.FS, prefix string, height uint64, write func(io.Writer) error) (size int64, err error) {
 	var digest payloadDigest
-	err = vfs.StreamFileAtomic(fs, formatHeightName(snapshotPrefix, height, snapshotSuffix), func(file *io.OffsetWriter) error {
+	err = vfs.StreamFileAtomic(fs, formatHeightName(prefix, height, snapshotSuffix), func(file *io.OffsetWriter) error {
 		if err := write(io.MultiWriter(io.NewOffsetWriter(file, frameHeaderSize), &digest)); err != nil {
 			return err
 		}
@@ -39,14 +62,7 @@ func WriteSnapshot(fs vfs.FS, height uint64, write func(io.Writer) error, keptHe
 	if err != nil {
 		return 0, fmt.Errorf("write snapshot %d: %w", height, err)
 	}
-	heights, err := ListSnapshots(fs)
-	if err != nil {
-		return 0, err
-	}
-	obsolete := slices.DeleteFunc(heights[:max(0, len(heights)-retainedSnapshotCount)], func(other uint64) bool {
-		return other == height || slices.Contains(keptHeights, other)
-	})
-	return int64(digest.length), removeSnapshotFiles(fs, obsolete, snapshotSuffix)
+	return int64(digest.length), nil
 }
 
 func removeSnapshotFiles(fs vfs.FS, heights []uint64, suffix string) error {
