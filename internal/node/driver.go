@@ -2,10 +2,12 @@ package node
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/blocksync"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/consensus/replica"
 	"github.com/bilvana/mixledger/internal/mixnet/mix"
@@ -13,6 +15,9 @@ import (
 
 // statusInterval bounds how often a burst of messages republishes the replica's status.
 const statusInterval = 250 * time.Millisecond
+
+// forkEvidenceTimeout keeps the links open for the evidence that a replica sends when it meets another chain.
+const forkEvidenceTimeout = 3 * time.Second
 
 // runReplica is the only goroutine that drives the replica.
 func (n *Node) runReplica(ctx context.Context) error {
@@ -35,6 +40,13 @@ func (n *Node) runReplica(ctx context.Context) error {
 			call(n.getSteadyTime())
 		}
 		if err := n.stepReplica(); err != nil {
+			if errors.Is(err, blocksync.ErrFork) {
+				n.serving.Store(false)
+				select {
+				case <-ctx.Done():
+				case <-time.After(forkEvidenceTimeout):
+				}
+			}
 			return err
 		}
 		height := n.chainState.Load().Proof.Header.Height

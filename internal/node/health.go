@@ -141,6 +141,8 @@ func (s *Status) findProblem() string {
 		return "removed: its vote key is erased"
 	case s.Removed:
 		return fmt.Sprintf("removed: not a member of roster epoch %d", s.LatestRosterEpoch)
+	case s.Replica.Forked:
+		return "halted: the chain has forked; keep every data directory, and see \"After a fork\" in the operator guide"
 	case s.LatestRosterEpoch > s.RosterEpoch && s.isInLatestRoster:
 		return fmt.Sprintf("catching up with roster epoch %d", s.LatestRosterEpoch)
 	case s.Name == "":

@@ -36,8 +36,8 @@ type Environment interface {
 
 // Host is the validator that a Client brings up to date. It handles its own fatal errors.
 type Host interface {
-	// GetLastHeader returns the header of the last block.
-	GetLastHeader() chain.Header
+	// GetLastProof returns the proof of the last block.
+	GetLastProof() chain.BlockProof
 	// FindNeededCertificate returns the most urgent certificate of the next height whose block is not held, or nil.
 	FindNeededCertificate() (certificate *protocol.Certificate, neededAt time.Time)
 	// ListAlternativeBlocks returns the missing blocks that would do if that one is lost. It may include that one.

@@ -24,17 +24,40 @@ const (
 	ancestryGrace = 500 * time.Millisecond
 )
 
-// NewForkError returns the ErrFork of a certified header that conflicts with the stored block of storedHeight.
-func NewForkError(certified chain.Header, storedHeight uint64) error {
-	return fmt.Errorf("%w: certified block %d (%s) conflicts with stored block %d; "+
+// ForkError is the ErrFork of a certified header that conflicts with the stored block of StoredHeight.
+type ForkError struct {
+	Certified    chain.Header
+	StoredHeight uint64
+	// Evidence is nil unless both blocks' certificates are held.
+	Evidence *protocol.ForkEvidence
+}
+
+func (e *ForkError) Unwrap() error { return ErrFork }
+
+func (e *ForkError) Error() string {
+	return fmt.Sprintf("%v: certified block %d (%s) conflicts with stored block %d; "+
 		"keep this data directory, which may hold the only copy of confirmed payments, and alert all operators",
-		ErrFork, certified.Height, certified.Hash(), storedHeight)
+		ErrFork, e.Certified.Height, e.Certified.Hash(), e.StoredHeight)
+}
+
+// NewForkError returns a ForkError without evidence.
+func NewForkError(certified chain.Header, storedHeight uint64) error {
+	return &ForkError{Certified: certified, StoredHeight: storedHeight}
+}
+
+// NewConflictError returns the ForkError of a block at or right above the height of stored. A candidate has no certificate.
+func NewConflictError(stored chain.BlockProof, other *Block) error {
+	err := &ForkError{Certified: other.Proof.Header, StoredHeight: stored.Header.Height}
+	if other.Proof.Certificate.Signers.Count() > 0 {
+		err.Evidence = &protocol.ForkEvidence{Lower: stored, Upper: other.Proof, UpperExtension: other.Extension}
+	}
+	return err
 }
 
 // ancestryCheck is the comparison of the last block with that of a snapshot's holders.
 type ancestryCheck struct {
 	snapshotHeight uint64
-	header         chain.Header
+	last           chain.BlockProof
 	// pending holds the peers of the current attempt that have not answered.
 	pending, answered chain.Bitmap
 	deadline          time.Time
@@ -60,7 +83,7 @@ func (c *Client) checkAncestry(d *download) (mayInstall bool) {
 	}()
 	// Two complete snapshots share a running check, since each would otherwise restart the other's at every reply.
 	if a.snapshotHeight != d.id.Number && c.config.GetTime().After(a.deadline.Add(chunkTimeout)) {
-		*a = ancestryCheck{snapshotHeight: d.id.Number, header: c.host.GetLastHeader()}
+		*a = ancestryCheck{snapshotHeight: d.id.Number, last: c.host.GetLastProof()}
 	}
 	if a.pending.Count() > 0 && !c.config.IsDue(a.deadline) {
 		return false
@@ -70,7 +93,7 @@ func (c *Client) checkAncestry(d *download) (mayInstall bool) {
 		return true
 	}
 	a.attemptCount++
-	request := &protocol.ChunkRequest{Object: protocol.ObjectID{Kind: protocol.ObjectBlock, Number: a.header.Height}}
+	request := &protocol.ChunkRequest{Object: protocol.ObjectID{Kind: protocol.ObjectBlock, Number: a.last.Header.Height}}
 	for _, holders := range [...]chain.Bitmap{d.contributors, c.config.RemoveSuspects(c.listHolders(d))} {
 		for a.pending.Count() < maxSourceCount {
 			id, found := c.drawPeer(d, holders.Subtract(a.answered).Subtract(a.pending))
@@ -89,7 +112,7 @@ func (c *Client) checkAncestry(d *download) (mayInstall bool) {
 // handleAncestryChunk reports whether chunk answers a request of checkAncestry.
 func (c *Client) handleAncestryChunk(from chain.ValidatorID, chunk *protocol.Chunk) bool {
 	a := &c.ancestry
-	if !a.pending.Has(from) || chunk.Index != 0 || chunk.Object != (protocol.ObjectID{Kind: protocol.ObjectBlock, Number: a.header.Height}) {
+	if !a.pending.Has(from) || chunk.Index != 0 || chunk.Object != (protocol.ObjectID{Kind: protocol.ObjectBlock, Number: a.last.Header.Height}) {
 		return false
 	}
 	a.pending.Clear(from)
@@ -99,10 +122,10 @@ func (c *Client) handleAncestryChunk(from chain.ValidatorID, chunk *protocol.Chu
 		proof = archived
 	}
 	switch header := proof.Header; {
-	case header == a.header:
+	case header == a.last.Header:
 		a.isConfirmed, a.deadline = true, c.config.GetTime().Add(ancestryGrace)
-	case header.Height == a.header.Height && c.isSnapshotCertified(proof):
-		a.err = NewForkError(header, header.Height)
+	case header.Height == a.last.Header.Height && c.isSnapshotCertified(proof):
+		a.err = NewConflictError(a.last, &Block{Proof: proof})
 	}
 	return true
 }
@@ -110,24 +133,24 @@ func (c *Client) handleAncestryChunk(from chain.ValidatorID, chunk *protocol.Chu
 // checkNeighbors compares a certified block at or below the last one with the stored blocks before and after it.
 func (c *Client) checkNeighbors(block *Block) error {
 	header := block.Proof.Header
-	if last := c.host.GetLastHeader(); header.Height == last.Height && header != last {
-		return NewForkError(header, last.Height)
+	if last := c.host.GetLastProof(); header.Height == last.Header.Height && header != last.Header {
+		return NewConflictError(last, block)
 	}
-	if parent, _, found := c.readLink(header.Height - 1); found && parent != block.Extension.Parent {
-		return NewForkError(header, header.Height-1)
+	if parent, _, found := c.readLink(header.Height - 1); found && parent.Header.Hash() != block.Extension.Parent {
+		return NewConflictError(parent, block)
 	}
-	if _, parent, found := c.readLink(header.Height + 1); found && parent != header.Hash() {
-		return NewForkError(header, header.Height+1)
+	if child, extension, found := c.readLink(header.Height + 1); found && extension.Parent != header.Hash() {
+		return &ForkError{header, header.Height + 1, &protocol.ForkEvidence{Lower: block.Proof, Upper: child, UpperExtension: extension}}
 	}
 	return c.config.Rosters.checkEpoch(header)
 }
 
-// readLink returns the hashes of the stored block of height and of its parent.
-func (c *Client) readLink(height uint64) (hash, parent chain.Hash, found bool) {
+// readLink returns the proof of the stored block of height, and its extension, which names the parent.
+func (c *Client) readLink(height uint64) (proof chain.BlockProof, extension chain.HeaderExtension, found bool) {
 	record, readErr := c.config.Blocks.Read(height)
 	proof, proofErr := wire.Decode(record.Proof, chain.ReadBlockProof)
 	extension, extensionErr := wire.Decode(record.Extension, chain.ReadHeaderExtension)
-	return proof.Header.Hash(), extension.Parent, errors.Join(readErr, proofErr, extensionErr) == nil
+	return proof, extension, errors.Join(readErr, proofErr, extensionErr) == nil
 }
 
 // checkEpoch returns an ErrFork if a certified header names a roster that a stored transition has ended by its height.

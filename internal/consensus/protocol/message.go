@@ -43,6 +43,7 @@ const (
 	KindLane
 	// KindLinkReport has no type here, since package node handles it.
 	KindLinkReport
+	KindForkEvidence
 )
 
 // Message is a pointer to one of this package's message types.
@@ -69,6 +70,7 @@ var constructors = map[Kind]func() Message{
 	KindChunkRequest: func() Message { return new(ChunkRequest) },
 	KindCapacity:     func() Message { return new(Capacity) },
 	KindLane:         func() Message { return new(Lane) },
+	KindForkEvidence: func() Message { return new(ForkEvidence) },
 	KindChunk:        func() Message { return new(Chunk) },
 }
 

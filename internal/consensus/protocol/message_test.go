@@ -31,6 +31,7 @@ func listExamples() []Message {
 		&Report{position, chain.Bitmap{2}, chain.Signature{3}},
 		&Actions{position, actions},
 		&Status{position, 1, true, false, SnapshotOffer{240, 1000, 1}, []*Vote{vote}, []*Certificate{certificate}, 1 << 40},
+		&ForkEvidence{chain.BlockProof{Header: chain.Header{Height: 299}}, chain.BlockProof{Header: chain.Header{Height: 300}}, chain.HeaderExtension{Round: 1}},
 		&ProbeReply{9, 299, 301, DiskTrusted, certificate, []SignerKey{{ID: 300}}},
 		&Chunk{request, 3, chain.BlockProof{Header: chain.Header{Height: 300}}, data},
 	}

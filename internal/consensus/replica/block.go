@@ -84,7 +84,7 @@ func (s scope) buildBlock(execution *ledgerstate.Execution, actions chain.Action
 // replayRecord executes a block that a quorum has voted for, so an error means that the local state has diverged.
 func (s scope) replayRecord(record *blocksync.Block, replay func(height uint64, body []byte) (*ledgerstate.Execution, error)) (*block, error) {
 	if record.Extension.Parent != s.proof.Header.Hash() {
-		return nil, blocksync.NewForkError(record.Proof.Header, s.proof.Header.Height)
+		return nil, blocksync.NewConflictError(s.proof, record)
 	}
 	execution, err := replay(record.Record.Height, record.Record.Body)
 	var b *block

@@ -119,6 +119,8 @@ type Status struct {
 	Disk string `json:"disk"`
 	// DiskIsCopy reports that an unchecked disk is known to be a copy.
 	DiskIsCopy bool `json:"disk_is_copy,omitempty"`
+	// Forked reports that the roster has certified two chains. The validator abstains until a restart.
+	Forked bool `json:"forked,omitempty"`
 	// SigningHeight is the height of the signing state.
 	SigningHeight uint64 `json:"-"`
 	// Voters holds the members, this one included, that it reaches and that may sign. VotingStake is their stake.

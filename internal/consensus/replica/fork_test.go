@@ -115,3 +115,77 @@ func TestStateIsPreservedUnlessAPeerConfirmsTheLastBlock(t *testing.T) {
 		}
 	}
 }
+
+func TestForkEvidenceHaltsTheOtherChainUntilARestart(t *testing.T) {
+	for name, blockCount := range map[string]uint64{"same_height": 3, "next_block": 5, "snapshot": 17} {
+		t.Run(name, func(t *testing.T) {
+			n, node := startForkedNetwork(t, blockCount)
+			var evidence *protocol.ForkEvidence
+			n.filter = func(from, to chain.ValidatorID, message protocol.Message) bool {
+				sent, isEvidence := message.(*protocol.ForkEvidence)
+				if isEvidence {
+					evidence = sent
+				}
+				return !isEvidence || from != node.id || to == 0
+			}
+			node.start()
+			n.requireForkReport(node)
+			n.runFor(time.Second)
+			node.fs, node.isFailureExpected = vfs.NewMemory(), false
+			takeBackups(n.nodes...)()
+			n.hashes[3] = n.nodes[0].readBlock(3).Proof.Header.Hash()
+			n.requireNoVotes()
+			for _, other := range n.nodes {
+				if !other.GetStatus().Forked {
+					t.Fatalf("validator %d does not report the fork", other.id)
+				}
+			}
+			n.approveRestart(n.nodes...)
+			n.runToHeight(n.getHeight()+3, time.Minute)
+			for _, other := range n.nodes[1:] {
+				n.sendForged(0, other.id, evidence)
+			}
+			takeBackups(n.nodes[0])()
+			n.runBlocks(3)
+		})
+	}
+}
+
+func (node *testNode) readBlock(height uint64) *blocksync.Block {
+	record, err := node.ReadRecord(height)
+	node.network.requireNoError(err)
+	parsed, err := blocksync.ParseRecord(record)
+	node.network.requireNoError(err)
+	return parsed
+}
+
+func TestFalseForkEvidenceHaltsNobody(t *testing.T) {
+	n := startNetwork(t, 4)
+	n.runBlocks(3)
+	first, second, third := n.nodes[0].readBlock(1), n.nodes[0].readBlock(2), n.nodes[0].readBlock(3)
+	certify := func(header chain.Header, signers chain.Bitmap) chain.BlockProof {
+		certificate := n.buildCertificate(chain.Vote{Type: chain.Precommit, Height: header.Height, Block: header.Hash()}, signers)
+		return chain.BlockProof{Header: header, Certificate: chain.Certificate{Signers: signers, Signature: certificate.Signature}}
+	}
+	otherHeader, otherRosterHeader := second.Proof.Header, second.Proof.Header
+	otherHeader.Slot++
+	otherRosterHeader.RosterHash[0]++
+	for name, evidence := range map[string]*protocol.ForkEvidence{
+		"two certificates of one block": {Lower: certify(second.Proof.Header, chain.Bitmap{0b1110}), Upper: certify(second.Proof.Header, chain.Bitmap{0b0111})},
+		"parent and child":              {Lower: first.Proof, Upper: second.Proof, UpperExtension: second.Extension},
+		"false extension":               {Lower: first.Proof, Upper: second.Proof, UpperExtension: third.Extension},
+		"distant heights":               {Lower: first.Proof, Upper: third.Proof, UpperExtension: third.Extension},
+		"upper block without a quorum":  {Lower: second.Proof, Upper: certify(otherHeader, chain.Bitmap{0b1100})},
+		"lower block without a quorum":  {Lower: certify(otherHeader, chain.Bitmap{0b1100}), Upper: second.Proof},
+		"another roster":                {Lower: second.Proof, Upper: certify(otherRosterHeader, chain.Bitmap{0b1111})},
+	} {
+		n.sendForged(3, 0, evidence)
+		if n.runFor(ignoreDuration + time.Second); n.nodes[0].GetStatus().Forked {
+			t.Fatalf("%s: the evidence is accepted", name)
+		}
+	}
+	n.sendForged(3, 0, &protocol.ForkEvidence{Lower: second.Proof, Upper: certify(otherHeader, chain.Bitmap{0b1110})})
+	if n.runFor(time.Second); !n.nodes[0].GetStatus().Forked {
+		t.Fatal("true evidence is refused")
+	}
+}

@@ -28,6 +28,9 @@ type guard struct {
 	approvalsV2 []approvalV2
 	// isInRestartRound means that the machine is in a restart round, or that a third of the stake claims to be.
 	isInRestartRound bool
+	// forkEvidence is verified, and savedForkEvidence is not yet. Either may be nil, or of another roster.
+	forkEvidence, savedForkEvidence *protocol.ForkEvidence
+	nextForkBroadcast               time.Time
 
 	permission             permission // at the latest update
 	nextProbe, announcedAt time.Time
@@ -43,12 +46,13 @@ func (g *guard) setTip(t *tip) {
 		HasUnrecordedVotes: hasOpenApprovalV2(g.approvalsV2, t), HasLaterRoster: g.links.HasLaterRoster(),
 	})
 	g.witnesses.Restore()
+	g.adoptSavedForkEvidence()
 }
 
 // maySign reports whether the validator may vote and propose in an ordinary round of the current height. Only a
 // restart can decide a height of an old format.
 func (g *guard) maySign() bool {
-	needsRestart := g.roster.Format < chain.CurrentFormat || g.isInRestartRound || g.signer.IsRestartApproved()
+	needsRestart := g.roster.Format < chain.CurrentFormat || g.isInRestartRound || g.signer.IsRestartApproved() || g.isForked()
 	return g.self != noValidator && g.signer.MaySign() && g.isCaughtUp() && !needsRestart
 }
 

@@ -110,6 +110,21 @@ func TestKnownIssueSnapshotOfAnotherChainIsInstalledIfNoHolderHasTheLastHeader(t
 	knownissue.ExpectFailure(t, violation)
 }
 
+// Retired keys can forge evidence of an earlier roster, and a restart must end the halt that true evidence causes.
+func TestKnownIssueForkBeforeARosterChangeHaltsNoOtherValidator(t *testing.T) {
+	n, node := startForkedNetwork(t, 5)
+	n.changeRoster(chain.RosterChange{Parameters: &n.genesis.Parameters})
+	node.start()
+	n.requireForkReport(node)
+	n.runFor(slotLength)
+	height := n.getHeight()
+	var violation error
+	if n.runFor(time.Minute); n.getHeight() > height {
+		violation = fmt.Errorf("the other chain continues to height %d", n.getHeight())
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
 // No old block is available, and only validator 2 offers the true snapshot. Validator 3 offers a smaller one and is silent.
 func TestKnownIssueFalseSnapshotOfferDelaysCatchUpByAMinute(t *testing.T) {
 	n := startNetwork(t, 4)

@@ -59,6 +59,7 @@ func (r *Replica) openFiles() (err error) {
 	if g.witnesses, err = signer.OpenWitnessFile(config.FS, g.signer); err != nil {
 		return err
 	}
+	g.loadForkEvidence()
 	if g.approvalsV2, err = readApprovalsV2(config.FS, config.KeyFS); err != nil {
 		return err
 	}

@@ -158,7 +158,7 @@ func (r *Replica) GetStatus() Status {
 	return Status{
 		Height: tip.proof.Header.Height, Round: int32(round.number),
 		CaughtUp: r.guard.isCaughtUp(), Abstaining: !r.guard.maySign(), Disk: r.guard.signer.GetDiskState().String(),
-		DiskIsCopy: r.guard.signer.IsUnconfirmedCopy(), SigningHeight: r.guard.signer.GetRecord().Height,
+		DiskIsCopy: r.guard.signer.IsUnconfirmedCopy(), Forked: r.guard.isForked(), SigningHeight: r.guard.signer.GetRecord().Height,
 		Voters: voters, VotingStake: tip.roster.SumStake(voters), VotingClaimants: r.peers.listVoters(),
 		RestartApprovers: r.current.listEntered(chain.RestartRound + 1),
 		Member:           tip.self != noValidator, ID: tip.self, NextProposer: round.proposerID,
@@ -263,6 +263,8 @@ func (r *Replica) dispatchMessage(from chain.ValidatorID, message protocol.Messa
 		} else {
 			r.countDrop("unknown sender")
 		}
+	case *protocol.ForkEvidence:
+		r.guard.handleForkEvidence(from, message)
 	case *protocol.Chunk:
 		r.sync.HandleChunk(from, message)
 	case protocol.RoundMessage:
@@ -278,6 +280,7 @@ func (r *Replica) dispatchMessage(from chain.ValidatorID, message protocol.Messa
 func (r *Replica) updateGuard() {
 	r.guard.update()
 	r.guard.sendProbe()
+	r.guard.repeatForkEvidence()
 	r.guard.announceVoting(r.current.round.position, r.store.snapshots.GetOffer())
 }
 

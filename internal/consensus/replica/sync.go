@@ -86,7 +86,7 @@ func (e syncEnvironment) Send(to chain.ValidatorID, message protocol.Message) {
 // syncHost implements blocksync.Host. It is the Replica's own adapter, since an installed block replaces the height.
 type syncHost struct{ r *Replica }
 
-func (s syncHost) GetLastHeader() chain.Header { return s.r.store.proof.Header }
+func (s syncHost) GetLastProof() chain.BlockProof { return s.r.store.proof }
 
 func (s syncHost) IsDecided() bool { return s.r.current.certificates.decision != nil }
 
@@ -123,6 +123,11 @@ func (s syncHost) executeBlock(downloaded *blocksync.Block) *block {
 }
 
 func (s syncHost) InstallCandidate(downloaded *blocksync.Block) {
+	// The certificate makes a candidate of another chain into evidence.
+	downloaded.Proof.Certificate = chain.Certificate{}
+	if decision := s.r.current.certificates.decision; getCertifiedHash(decision) == downloaded.Proof.Header.Hash() {
+		downloaded.Proof.Certificate = chain.Certificate{Round: decision.Vote.Round, Signers: decision.Signers, Signature: decision.Signature}
+	}
 	if b := s.executeBlock(downloaded); b != nil {
 		s.r.current.addBlock(b)
 	}

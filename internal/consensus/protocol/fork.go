@@ -1,0 +1,46 @@
+package protocol
+
+import (
+	"errors"
+
+	"github.com/bilvana/mixledger/internal/base/wire"
+	"github.com/bilvana/mixledger/internal/chain"
+)
+
+// ForkEvidence holds two certified blocks that cannot belong to one chain: they have one height, or Upper is one above
+// Lower and has another parent.
+type ForkEvidence struct {
+	Lower, Upper chain.BlockProof
+	// UpperExtension is unused if the heights are equal.
+	UpperExtension chain.HeaderExtension
+}
+
+// GetKind implements Message.
+func (*ForkEvidence) GetKind() Kind { return KindForkEvidence }
+
+func (e *ForkEvidence) appendTo(buffer []byte) []byte {
+	return e.UpperExtension.Append(e.Upper.Append(e.Lower.Append(buffer)))
+}
+
+func (e *ForkEvidence) readFrom(reader *wire.Reader) {
+	*e = ForkEvidence{chain.ReadBlockProof(reader), chain.ReadBlockProof(reader), chain.ReadHeaderExtension(reader)}
+}
+
+// IsOfRoster reports whether both headers name roster. Only then does Verify show that a third of its stake is faulty:
+// precommits of two rounds under another roster can both be quorums of this one.
+func (e *ForkEvidence) IsOfRoster(roster *chain.Roster) bool {
+	return e.Lower.Header.RosterHash == roster.Hash() && e.Upper.Header.RosterHash == roster.Hash()
+}
+
+// Verify returns an error unless the blocks conflict and roster has certified both.
+func (e *ForkEvidence) Verify(scheme chain.Scheme, chainID chain.Hash, roster *chain.Roster) error {
+	lower, upper := e.Lower.Header, e.Upper.Header
+	hasOtherParent := upper.Height == lower.Height+1 && upper.ExtensionHash == e.UpperExtension.Hash() && e.UpperExtension.Parent != lower.Hash()
+	if isConflict := hasOtherParent || upper.Height == lower.Height && upper != lower; !isConflict || !e.IsOfRoster(roster) {
+		return errors.New("fork evidence holds no conflict under this roster")
+	}
+	if err := e.Lower.Verify(scheme, chainID, roster); err != nil {
+		return err
+	}
+	return e.Upper.Verify(scheme, chainID, roster)
+}
