@@ -176,6 +176,7 @@ func (s *chainStore) scrubSnapshot() {
 // writeSnapshot stores the state after the last block.
 func (s *chainStore) writeSnapshot() {
 	s.recordError(s.snapshots.Write(s.clock.now, s.proof, s.writeSnapshotContent))
+	s.emit(snapshotWritten)
 }
 
 // preserveState stores that state in a file that only the operator removes.

@@ -72,7 +72,7 @@ func (r *Replica) listTasks() []task {
 		{func() { r.current.gossip.broadcastStatus(r.current.round) }, roundChanges | votesSent | planChanged},
 		{r.downloadBlocks, roundChanges | suspectsChanged | messageReceived | certificateAdded | proposalProgressed | blockAdded | downloadConsumed},
 		{r.server.Poll, requestQueued},
-		{r.store.scrubSnapshot, roundEntered},
+		{r.store.scrubSnapshot, roundEntered | snapshotWritten},
 		{r.guard.saveWitnesses, messageReceived | certificateAdded | roundEntered},
 	}
 }

@@ -26,6 +26,7 @@ const (
 	certificateAdded
 	blockAdded
 	downloadConsumed
+	snapshotWritten
 	linksChanged
 	requestQueued // for a chunk or a repair
 )
