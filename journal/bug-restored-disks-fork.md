@@ -46,6 +46,9 @@ other file to be valid, so no crash leaves a mismatch, and its name always exist
 names would lack both. It also holds the signing height, for a backup from before there was a marker. `keys/origin` now records
 `keys/unused` in place of the identity file, whose restore in place only its change time had shown.
 
+On four processes, backed up while they ran and killed two blocks later, all became copies after `cp -a` with `chmod -R`, `tar --overwrite`,
+and `rsync -a` with and without `--delete` and `--inplace`. After `cp -al`, `chown -R`, `chmod -R` and `mv` they resumed.
+
 **Limits.** A backup and a SIGKILL within one block leave the same marker; that is a rollback within the open height. Without birth times
 only the inode differs, and a file system may reuse it.
 
