@@ -5,9 +5,14 @@
 **Cause.** Only the fonts of the account and the amount were read.
 
 **Fix.** A row is refused if it is hidden, has struck-through text or a comment, or lies in a conditional format that strikes through. Conditions are not
-evaluated, since that needs a formula engine. Colours and remarks stay unread: the same fill marks a cancelled row in one office and a
-priority or a band in another, so no rule on the file separates them.
+evaluated, since that needs a formula engine.
 
-**Cost.** A filtered list, or one with comments on its rows, must be cleaned first.
+The same fill marks a cancelled row in one office and a priority in another, so the reader does not interpret colours: it refuses each row that stands out. The usual
+colours of the account and the amount are the most frequent ones, or two fills that alternate. In other columns only red counts, so highlighted notes pass. A legend such as
+"Red rows are cancelled" ends both exceptions. A remark is refused if a phrase such as "cancelled" is a statement in it, and so is a mark in a column of that name.
 
-**Tests.** `payout.TestTextEffectInAPartOfACellIsRefused`, `TestRowOfHeightZeroIsRefusedAsHidden`, `TestConditionalStrikeThroughIsRefused`, `TestCommentOnAPaymentIsRefused`; `TestKnownIssueRowCancelledByAColourIsPaid` is expected to fail.
+**Cost.** A list that is filtered, or has comments or highlighted rows, must be cleaned first. So must bands that were sorted, that span several rows, or that cover under four rows.
+
+**Open.** A remark in other words is paid, and so are rows whose fill looks like bands. Both have the form of a clean file with notes or bands, which would be refused with them.
+
+**Tests.** `payout/cells_test.go` and `marks_test.go`; `TestKnownIssueRowCancelledByAnUnknownMarkIsPaid` is expected to fail.

@@ -4,20 +4,21 @@
 
 **Cause.** The reader looked for known spellings in known positions, kept one statement, and took everything else for no currency.
 
-**Fix.** Any unit attached to an amount, known or not, must be the network's. Every currency around the list is collected, and a foreign one is
-refused unless each amount states a currency that cannot be that one (`$` can be COP). A second plausible amount column needs a choice.
+**First fix.** It collected every currency around the list, from tables of our own. A language-model tester then paid 28,500.00 USD under
+"Dollars (Liberia)" and with the Dominican format `[$$-1C0A]`. "USD cents" and "in ariary" passed too, and "Amounts paid in January" was refused.
+The reader still accepted a text as soon as a part of it was known.
 
-Refusing every code everywhere was rejected: it refuses "ALL HOUSEHOLDS" and "SOS Children's Villages". Free text stays a matter of recognition:
-a currency name outside the table is seen only after "Currency:", in a currency column or in a number format.
+**Fix.** A text is split into terms, each with the currencies that it can denote. A *label* denotes what all its terms share, so one unknown word
+refuses it. Labels are the units in the amount's cell, format and header, a currency column, and the text after "Currency:".
+Names, countries and the currencies of locales come from CLDR 48. No Go library that was considered has the names (x/text and bojanz/currency
+have codes and symbols), so `amount/cldr/generate.go` extracts them. The tables of names, countries and dollar locales are deleted; about 20 informal spellings remain.
 
-**Cost.** A list with an exchange rate in its title needs the header `amount (USD)`. One with a second amount column needs `--amount-column`.
+Titles and footers are free text, where a currency can only be recognised. A foreign one is refused unless each amount states a currency that cannot be
+that one. A country anywhere in the text qualifies a shared name. Refusing every code everywhere was rejected: it refuses "ALL HOUSEHOLDS" and "SOS Children's Villages".
 
-**Tests.** `payout.TestCurrencyAboveOrBelowTheList`, `TestStatementsOfACurrencyMustAgree`, `TestNumberFormatMustShowTheNetworksCurrency`; `TestKnownIssueUnknownCurrencyNameInATitleIsIgnored` is expected to fail.
+**Cost.** 100 kB of data. A list with an exchange rate in its title, or titled "Liberia payout in dollars", needs the header `amount (USD)`. One with a second amount
+column needs `--amount-column`. A peso list in the format `[$$-409]` needs another format.
 
-**Open.** A language-model tester found these after the fix, and paid 28,500.00 USD with each of the first two. No fix was tried.
+**Open.** "50 quid each" in a title is ignored. Refusing every unknown word of a title would refuse every title with a location's name.
 
-| symptom | cause | suggested fix | test |
-|---|---|---|---|
-| "Dollars (Liberia)", "Dollar - Zimbabwe", "dollars du Canada" and "USD cents" pass as USD | `addCountry` stops at "(", "-" and "du"; `currencyField` ends at "("; `listMentions` accepts any value that starts with a known unit | Read the whole value, and refuse words that remain unrecognised | `TestKnownIssueQualifierAfterACurrencyNameIsIgnored` |
-| The Dominican format `[$$-1C0A]` passes as USD, and `[$$-409]` as COP | `dollarSignCodes` has ten entries, and any other locale passes | Derive the currency from the locale's region, and refuse an unknown locale | `TestKnownIssueDollarSignOfAnUnlistedLocaleIsAccepted` |
-| "Amounts paid in January", "Currency: US-Dollar" and "Currency: 'USD'" are refused on a USD network | An unrecognised value counts as a foreign currency | Ignore quotes and hyphens, and exempt dates | `TestKnownIssueTitleWithoutAForeignCurrencyIsRefused` |
+**Tests.** `payout/currency_test.go` and `label_test.go`; `TestKnownIssueSlangForACurrencyInATitleIsIgnored` is expected to fail.

@@ -129,6 +129,9 @@ was misread, none crashed, and 41 were refused with a message. Two messages miss
 read: a total row that also sums the account column, and a closing code fence. Scientific notation in CSV stays refused,
 because a spreadsheet writes it after dropping digits.
 
+A later run rewrote a payout as CSV and XLSX in 114 ways, and a register of request codes as CSV, text and XLSX in 106. None was misread or crashed. One message
+missed the cause: a row of units below the header was taken for a payment, and is now read as the amounts' label. The other refusals were for scientific notation, a NUL byte, or a missing value.
+
 ## Writing XLSX
 
 `export payout` of 600,000 rows took 21 CPU-seconds as XLSX and 6.6 as CSV; on a quieter machine, 14.5 and 6.2. In a profile of

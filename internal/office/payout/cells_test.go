@@ -75,7 +75,7 @@ func replaceInWorksheet(t *testing.T, workbook []byte, old, replacement string) 
 // A merged range shows only its first cell, and a spreadsheet can keep the values of the others.
 func TestValueThatAMergedRangeHidesIsRefused(t *testing.T) {
 	workbook := editWorkbook(t, func(file *excelize.File) error {
-		return errors.Join(file.SetSheetRow("Week 1", "A3", &[]any{"cancelled", fillAccounts("$B"), 7, "note"}),
+		return errors.Join(file.SetSheetRow("Week 1", "A3", &[]any{"Amal", fillAccounts("$B"), 7, "note"}),
 			file.SetSheetRow("Week 1", "A5", &[]any{"Total", nil, 12}))
 	})
 	const accepted, refused = "total 12.00.", "row 3: account or amount is hidden by a merged cell"
@@ -130,20 +130,24 @@ func TestConditionalStrikeThroughInAnExtensionIsRefused(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRowCancelledByAColourIsPaid(t *testing.T) {
-	data := editWorkbook(t, func(file *excelize.File) error {
-		style, err := file.NewStyle(&excelize.Style{Fill: excelize.Fill{Type: "pattern", Pattern: 1, Color: []string{"FF0000"}}})
-		return errors.Join(err, file.SetCellStyle("Week 1", "B2", "C2", style), file.SetCellStr("Week 1", "A4", "Red rows are cancelled"))
-	})
-	knownissue.ExpectFailure(t, checkRefused(data))
+func TestDecimalCommaBeforeACountColumnIsRefused(t *testing.T) {
+	for rows, expected := range map[string]string{
+		"$A,12,3":                       `row 2: "12,3" is ambiguous`,
+		"$A,12,3\n$B,7,2":               `row 2: "12,3" is ambiguous`,
+		"$A,12,50\n$B,7,95\n$C,3,3":     `row 2: "12,50" is ambiguous`,
+		"$A,12.50,4\n$B,7.25,6\n$C,3,3": `row 4: "3,3" is ambiguous`,
+		"$A,12.00,3\n$B,7,5":            `row 3: "7,5" is ambiguous`,
+		"$A,12.00,3\n$B,7.00,2":         "total 19.00.",
+		"$A,12.5,3\n$B,7,2":             "total 19.50.",
+		"$A,50,4\n$B,60,5\n$C,50,6":     "total 160.00.",
+	} {
+		requireResult(t, rows, []byte(fillAccounts("account,amount,members\n"+rows)), testOptions, expected)
+	}
 }
 
-func TestKnownIssueUnknownCurrencyNameInATitleIsIgnored(t *testing.T) {
-	knownissue.ExpectFailure(t, checkRefused([]byte(fillAccounts("Week 2, in ariary\naccount,amount\n$A,50"))))
-}
-
-func TestKnownIssueDecimalCommaBeforeACountColumn(t *testing.T) {
-	knownissue.ExpectFailure(t, checkRefused([]byte(fillAccounts("account,amount,members\n$A,12,3"))))
+// The last row is meant as 12.30, and has the bytes of an exported one.
+func TestKnownIssueDecimalCommaAmongRowsWithACount(t *testing.T) {
+	knownissue.ExpectFailure(t, checkRefused([]byte(fillAccounts("account,amount,members\n$A,50,4\n$B,60,6\n$C,12,3"))))
 }
 
 func checkRefused(data []byte) error {

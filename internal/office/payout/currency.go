@@ -35,21 +35,20 @@ type unmappedColumn struct {
 
 // unitFinder collects the currencies that a file states.
 type unitFinder struct {
-	headerUnits []string // in the name of the amount column
-	columns     []int    // the currency columns
-	unmapped    []unmappedColumn
-	mentions    []mention
-	stated      map[string]*statedUnit // by joined spellings
+	headerUnits   []string     // in the name of the amount column
+	columns       []int        // the currency columns
+	isLabelColumn map[int]bool // for the currency columns that cannot hold amounts or rates
+	unmapped      []unmappedColumn
+	mentions      []mention
+	stated        map[string]*statedUnit // by joined spellings
 }
 
 func newUnitFinder(layout *layout, options Options) unitFinder {
 	finder := unitFinder{
-		headerUnits: listMentions(layout.names[layout.amount], options.Currency),
-		unmapped:    make([]unmappedColumn, len(layout.names)), stated: make(map[string]*statedUnit),
+		headerUnits: listHeaderUnits(layout.names[layout.amount], options.Currency),
+		unmapped:    make([]unmappedColumn, len(layout.names)), stated: make(map[string]*statedUnit), isLabelColumn: make(map[int]bool),
 	}
-	for _, unit := range listMentions(layout.table.Name, options.Currency) {
-		finder.mentions = append(finder.mentions, mention{row: layout.headerRow, unit: unit})
-	}
+	finder.addMentions(layout.headerRow, layout.table.Name, options.Currency)
 	for index, name := range layout.names {
 		finder.unmapped[index].hasOtherValue = properNameHeader.MatchString(normalizeName(name))
 	}
@@ -59,27 +58,48 @@ func newUnitFinder(layout *layout, options Options) unitFinder {
 	}
 	for index, name := range layout.names {
 		if index != layout.account && index != layout.amount && currencyHeader.MatchString(normalizeName(name)) {
-			finder.columns = append(finder.columns, index)
+			finder.columns, finder.isLabelColumn[index] = append(finder.columns, index), labelHeader.MatchString(normalizeName(name))
 		}
 	}
 	return finder
 }
 
-// collectMentions records the currencies in a row above or below the list.
+// collectMentions records the currencies and the legend in a row above or below the list.
 func (r *listReader) collectMentions(row sheet.Row) {
+	const maxFieldCount = 20
 	var texts []string
 	if row.Err != nil {
 		texts = append(texts, string(row.Source))
 	}
 	for _, cell := range row.Cells {
 		if !isBlank(cell) && cell.Kind != sheet.Invalid {
-			texts = append(texts, strings.TrimSpace(cell.Value+" "+cell.Label))
+			texts = append(texts, strings.TrimSpace(cell.Value+" "+getLabel(cell)))
 		}
 	}
-	text := strings.Join(texts, ": ")
-	for index, unit := range listMentions(text, r.options.Currency) {
-		r.units.mentions = append(r.units.mentions, mention{row.Number, unit, index == 0 && declaration.MatchString(text) && !signOff.MatchString(text)})
+	r.units.addMentions(row.Number, strings.Join(texts, ", "), r.options.Currency)
+	r.marks.collectLegend(row, strings.Join(texts, ", "))
+	// A field can start in any cell or line of the row.
+	lines := strings.Split(strings.Join(texts, "\n"), "\n")
+	for index := 1; index < min(len(lines), maxFieldCount); index++ {
+		text := amount.NormalizeDigits(strings.Join(lines[index:min(index+2, len(lines))], ", "))
+		if label := findDeclaredLabel(text[:min(len(text), maxMentionTextSize)], r.options.Currency); label != "" {
+			r.units.mentions = append(r.units.mentions, mention{row.Number, label, true})
+		}
 	}
+}
+
+func (f *unitFinder) addMentions(row int, text string, network amount.Currency) {
+	for index, unit := range listMentions(text, network) {
+		f.mentions = append(f.mentions, mention{row, unit, index == 0 && declaration.MatchString(text) && !signOff.MatchString(text)})
+	}
+	if unit := findScale(text, network); unit != "" {
+		f.mentions = append(f.mentions, mention{row, unit, true})
+	}
+}
+
+// isUnitRow reports whether row, the one below the header, only gives the currency of the amount column.
+func isUnitRow(row sheet.Row, mapped record) bool {
+	return amount.IsSpelling(mapped.amount.Value) && !slices.ContainsFunc(row.Cells, func(cell sheet.Cell) bool { return strings.ContainsFunc(cell.Value, unicode.IsDigit) })
 }
 
 // collectColumnUnits finds the columns that hold nothing but currencies.
@@ -105,12 +125,13 @@ func (r *listReader) findUnits(row sheet.Row) *statedUnit {
 		spellings = append(spellings, unit)
 	}
 	if cell.Label != "" {
-		spellings = append(spellings, cell.Label)
+		spellings = append(spellings, getLabel(cell))
 	}
 	for _, index := range r.units.columns {
 		// A column such as "amount in local currency" holds numbers, and no currency.
-		if text := strings.TrimSpace(row.GetCell(index).Value); text != "" && len(text) <= maxCellSize && !strings.ContainsFunc(text, unicode.IsDigit) {
-			spellings = append(spellings, text)
+		text := strings.TrimSpace(row.GetCell(index).Value)
+		if isNumber := strings.ContainsFunc(text, unicode.IsDigit) && !r.units.isLabelColumn[index]; text != "" && !isNumber {
+			spellings = append(spellings, text[:min(len(text), maxCellSize)])
 		}
 	}
 	if len(r.units.columns)+len(r.units.headerUnits) == 0 {
@@ -134,16 +155,8 @@ func (r record) getUnitProblem() string {
 	return r.units.problem
 }
 
-// isUnitOf reports whether text is a spelling of currency, or two of them, as "USD ($)" is.
-func isUnitOf(currency amount.Currency, text string) bool {
-	if strings.Trim(text, "()-/ ") == "" && amount.IsSpelling(text) {
-		return currency.HasUnit(text)
-	}
-	parts := strings.FieldsFunc(text, func(character rune) bool { return strings.ContainsRune("()-/", character) })
-	return slices.ContainsFunc([][]string{{text}, strings.Fields(text), parts}, func(spellings []string) bool {
-		return !slices.ContainsFunc(spellings, func(spelling string) bool { return !currency.HasUnit(spelling) })
-	})
-}
+// getLabel returns what the number format of cell shows beside it, with the currency that its locale implies.
+func getLabel(cell sheet.Cell) string { return amount.QualifySymbol(cell.Label, cell.LabelLocale) }
 
 // checkUnits refuses each currency other than the network's, for the records that are payments. Without a network, any
 // one currency is accepted.
@@ -161,15 +174,17 @@ func (r *listReader) checkUnits(payments []record) {
 		}
 	}
 	for _, unit := range units {
-		if index := slices.IndexFunc(unit.spellings, func(text string) bool { return !isUnitOf(*currency, text) }); index >= 0 {
-			unit.problem = fmt.Sprintf("the currency is %q, but %s %q; a file has one currency, and nothing is converted", unit.spellings[index], owner, currency.Code)
+		if index := slices.IndexFunc(unit.spellings, func(text string) bool { return !currency.HasUnit(text) }); index >= 0 {
+			unit.problem = fmt.Sprintf("the currency is %q, but %s %q; a file has one currency, and nothing is converted, so if the amount is in %[3]s, write only that code", unit.spellings[index], owner, currency.Code)
 		}
 	}
+	refusedRows := make(map[int]bool)
 	for _, other := range mentions {
 		mayBeOther := func(unit *statedUnit) bool {
 			return !slices.ContainsFunc(unit.spellings, func(text string) bool { return !amount.CanBeOneCurrency(text, other.unit) })
 		}
-		if !isUnitOf(*currency, other.unit) && (other.isDeclaration || slices.ContainsFunc(units, mayBeOther)) {
+		if !refusedRows[other.row] && !currency.HasUnit(other.unit) && (other.isDeclaration || slices.ContainsFunc(units, mayBeOther)) {
+			refusedRows[other.row] = true
 			remedy := "delete that text"
 			if !other.isDeclaration {
 				remedy += fmt.Sprintf(`, or name the column "amount (%s)"`, currency.Code)

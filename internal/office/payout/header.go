@@ -78,8 +78,13 @@ func (o Options) isAmountHeader(name string) bool {
 		return strings.ContainsRune(" ()[],/", character)
 	})
 	isUnit := func(word string) bool { return amount.IsSpelling(word) || o.Currency.HasUnit(word) }
-	words = slices.DeleteFunc(words, func(word string) bool { return isUnit(word) || word == "in" })
-	return slices.Equal(words, []string{"amount"}) && len(listMentions(name, o.Currency)) > 0
+	index := slices.Index(words, "amount")
+	if index < 0 {
+		return false
+	}
+	label := strings.Join(slices.DeleteFunc(slices.Delete(words, index, index+1), func(word string) bool { return word == "in" }), " ")
+	isEachUnit := !slices.ContainsFunc(strings.Fields(label), func(word string) bool { return !isUnit(word) })
+	return (isUnit(label) || isEachUnit) && len(listMentions(name, o.Currency)) > 0
 }
 
 // listAlternativeAmountColumns returns the columns that may be the one to pay, unless the user has chosen: those that

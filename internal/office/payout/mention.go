@@ -1,5 +1,7 @@
 package payout
 
+// A label must be understood completely. Titles and footers are free text, in which a currency can only be recognised.
+
 import (
 	"regexp"
 	"slices"
@@ -11,83 +13,175 @@ import (
 
 const (
 	currencyWords = `currency|ccy|curr?\.?|devise|monnaie|moneda|moeda|währung|valuta|валюта|(?:ال)?عملة|para birimi`
+	// periodWords start a date.
+	periodWords = `(?:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?|sep(?:t|tember)?|oct(?:ober)?|(?:nov|dec)(?:ember)?|` +
+		`week|month|quarter|round|cycle|q[1-4]|20\d\d)\b`
+	// scaleWords make an amount a multiple or a fraction of the currency.
+	scaleWords = `cents?|centimes|centavos|céntimos|pence|fils|piast(?:er|re)s|kobo|paisa|paise|(?:minor|smallest) units?|` +
+		`hundreds|thousands?|millions?|lakhs?|milliers|millones|'?000'?s?|x ?10+|k`
 	// maxMentionTextSize bounds the text of one row that is searched for currencies.
 	maxMentionTextSize = 8192
+	// maxContextSize bounds the text on either side of a word that decides its meaning.
+	maxContextSize = 64
 )
 
 var (
 	currencyHeader = regexp.MustCompile(`currency|^(` + currencyWords + `)$`)
-	// currencyField matches "Currency: VALUE" and "Amounts in VALUE". VALUE is a currency even if it is not a known one.
-	currencyField = regexp.MustCompile(`(?i)^(?:(?:payout |payment |transfer )?(?:` + currencyWords + `)\s*[:=](?:\s*in\s)?|(?:all )?amounts?(?: are)?(?: \pL+ed| paid| given| shown)? in[\s:])[\s:(]*([^:(),;\d]+)`)
+	labelHeader    = regexp.MustCompile(`^(?:(?:payout|payment|transfer) )?(?:` + currencyWords + `)(?: code| name)?$`)
+	// currencyField matches "Currency:" and "Amounts in". A label follows, which is a currency even if it is not a known one.
+	currencyField = regexp.MustCompile(`(?i)^(?:(?:payout |payment |transfer )?(?:` + currencyWords + `)\s*[:=,](?:[\s,]*in\s)?|(?:all )?amounts?(?: are)?(?: \pL+ed| paid| given| shown)? in[\s:,])[\s:,]*`)
+	// otherSubject matches what follows "Amounts in" and is a notation, a method or a date.
+	otherSubject = regexp.MustCompile(`(?i)^(?:(?:words|letters|figures|numbers|full|total|cash|this|these|(?:[1-9]|two|three) \pL+)\b|` + periodWords + `)`)
+	// labelEnd matches the start of the next statement after a label.
+	labelEnd = regexp.MustCompile(`(?i)[;|]|(?:,[\pL ]+|\s\pL+):|[\s(](?:(?:for|at|per|as|unless|only|each|rounded)\b|` + periodWords + `)`)
+	// scale matches a word for a multiple or a fraction, and scaleMarker the text before it that applies it to the amounts.
+	scale       = regexp.MustCompile(`(?i)^(?:` + scaleWords + `)(?:[^\pL\d]|$)`)
+	scaleMarker = regexp.MustCompile(`(?i)(?:(?:^|\PL)(?:in|en|em|amounts?)[\s_]+|\()['’]?$`)
 	// properNameHeader matches the header of a column whose values, such as "Lira", name a location or a person.
 	properNameHeader = regexp.MustCompile(`^(?:(?:district|region|town|city|village|camp|location)(?: name)?|(?:first |last |family |sur)?name)$`)
-	// notation matches the VALUE of "Amount in words".
-	notation = regexp.MustCompile(`(?i)^(?:words|letters|figures|numbers|full|total)\b`)
 	// signOff matches "Amounts approved by", which a person's name follows.
 	signOff = regexp.MustCompile(`(?i)^(?:all )?amounts? \pL+ by\b`)
 	// declaration matches a text whose subject is the list's amounts, and not a budget or an exchange rate.
 	declaration = regexp.MustCompile(`(?i)^(?:` + currencyWords + `|(?:all )?amounts?)(?:\PL|$)`)
 
-	unitCandidate = regexp.MustCompile(`[\pL\pM\p{Sc}]+(?:\.\pL\.?(?:\PL|$))?`)
-	unitMarker    = regexp.MustCompile(`(?i)(?:^|\PL)(?:in|en|em|` + currencyWords + `)[\s:=_]+$`)
+	unitMarker = regexp.MustCompile(`(?i)(?:^|\PL)(?:in|en|em|` + currencyWords + `)[\s:=_,]+$`)
+	// clauseStart and clauseEnd match the text around a word that stands alone, or after a number.
+	clauseStart, clauseEnd = regexp.MustCompile(`[(\[,\d–-] ?$`), regexp.MustCompile(`^ ?(?:[)\],;:.]|$)`)
+	// personMarker matches the text on either side of a word of a person's name.
+	personMarker = regexp.MustCompile(`\b(?i:by|par|por|name|sign\pL*)[:\s,]+(?:\p{Lu}[\pL.]*,? )*$`)
 	// nameContinuation matches the rest of a proper name, as in "SOS Children's Villages" or "TOP-UP".
 	nameContinuation = regexp.MustCompile(`^(?: \p{Lu}|-\pL)`)
 	// wordLikeCodes are currency codes that are also words or names.
 	wordLikeCodes = strings.Fields("ALL BAM BOB COP CUP GEL MAD MOP PEN RON RUB SOS TOP TRY")
+	// wordLikeName matches the English names of currencies that are also words, or names of people or locations.
+	wordLikeName = regexp.MustCompile(`(?i)^(?:afghani|balboa|bol[ií]var|col[oó]n|c[oó]rdoba|corona|dong|dram|florin|franco|gold|guarani|kina|kuna|kwanza|lari|leone|leva|libra|livre|mark|pula|rand|real|soles|tala)s?$`)
 )
 
-// listMentions returns every currency code, symbol and name in text, which has other words too. A false match costs a
-// refusal and a missed one a wrong payment, so a spelling is ignored only where its context makes it a word.
+// listMentions returns every currency that text names. A false match costs a refusal and a missed one a wrong payment,
+// so a spelling is ignored only where its context makes it a word.
 func listMentions(text string, network amount.Currency) (units []string) {
-	const maxMarkerSize, maxSymbolSize = 32, 4
 	text = amount.NormalizeDigits(text[:min(len(text), maxMentionTextSize)])
-	for _, span := range unitCandidate.FindAllStringIndex(text, -1) {
-		word := strings.TrimRight(text[span[0]:span[1]], " )],:;")
-		before, after, code := text[max(0, span[0]-maxMarkerSize):span[0]], text[span[0]+len(word):], strings.ToUpper(word)
-		if !amount.IsSpelling(word) && !network.HasUnit(word) {
+	terms := network.SplitTerms(text)
+	if label := findDeclaredLabel(text, network); label != "" {
+		units = append(units, label)
+	}
+	isListed := make(map[string]bool)
+	qualifiers := slices.DeleteFunc(slices.Clone(terms), func(term amount.Term) bool { return term.Kind != amount.TermQualifier })
+	for _, term := range terms {
+		spelling := text[term.Start:term.End]
+		if !term.IsCurrency() || isListed[spelling] || !isMention(text, term, network) {
 			continue
 		}
-		hasMarker, startsName, size := unitMarker.MatchString(before), nameContinuation.MatchString(after), utf8.RuneCountInString(word)
-		var isMention bool
-		switch isWordLike := slices.Contains(wordLikeCodes, code); {
-		case isWordLike && word == code:
-			isMention = hasMarker || !startsName || strings.EqualFold(after, " amount")
-		case isWordLike:
-			isMention = declaration.MatchString(text) && strings.Trim(after, ").") == ""
-		case amount.IsUnit(word), amount.IsCode(code), word == network.Code, size > maxSymbolSize:
-			isMention = true
-		default:
-			isMention = !startsName && (hasMarker || size > 2 || size == 2 && (word == code && after == "" || strings.HasSuffix(before, "(")))
-		}
-		if !isMention {
-			continue
-		}
-		if word = addCountry(before, word, after); !slices.Contains(units, word) {
-			units = append(units, word)
+		units, isListed[spelling] = append(units, spelling), true
+		// A country anywhere in the text says whose dollars or shillings they are.
+		for _, other := range qualifiers {
+			if len(term.Codes) > 1 && len(term.ListSharedCodes(other)) > 0 {
+				units = append(units, spelling+" ("+text[other.Start:other.End]+")")
+			}
 		}
 	}
-	if match := currencyField.FindStringSubmatch(text); match != nil {
-		value := strings.TrimSpace(match[1])
-		if isKnown := len(units) > 0 && strings.HasPrefix(value, units[0]); !isKnown && value != "" && !notation.MatchString(value) {
-			return slices.Insert(units, 0, value)
-		}
-	}
-	return units
+	return removeDuplicates(units)
 }
 
-// addCountry extends name by the adjacent words of before and after that say whose currency it is.
-func addCountry(before, name, after string) string {
-	for _, word := range slices.Backward(strings.Fields(before)) {
-		if word = word[strings.LastIndexAny(word, "([:,-/")+1:]; word == "" || !amount.IsQualifiedName(word+" "+name) {
-			break
+func removeDuplicates(texts []string) (distinct []string) {
+	for _, text := range texts {
+		if !slices.Contains(distinct, text) {
+			distinct = append(distinct, text)
 		}
-		name = word + " " + name
 	}
-	for word := range strings.FieldsSeq(after) {
-		if word = strings.TrimRight(word, ")],:;."); word == "" || !amount.IsQualifiedName(name+" "+word) {
-			break
+	return distinct
+}
+
+func getContext(text string, start int) string {
+	return text[start:min(len(text), start+maxContextSize)]
+}
+
+// isMention reports whether term, which spells a currency, means it in text.
+func isMention(text string, term amount.Term, network amount.Currency) bool {
+	const maxSymbolSize = 4
+	word := text[term.Start:term.End]
+	before, after, code := text[max(0, term.Start-maxContextSize):term.Start], getContext(text, term.End), strings.ToUpper(word)
+	hasMarker, startsName, size := unitMarker.MatchString(before), nameContinuation.MatchString(after), utf8.RuneCountInString(word)
+	switch isWordLike := slices.Contains(wordLikeCodes, code); {
+	case isWordLike && word == code:
+		return hasMarker || !startsName || strings.EqualFold(after, " amount")
+	case isWordLike:
+		return declaration.MatchString(text) && strings.Trim(after, ").") == ""
+	case amount.IsUnit(word), amount.IsCode(code), word == network.Code:
+		return true
+	case size == 1:
+		return hasMarker && !startsName
+	case personMarker.MatchString(before) && !strings.Contains(word, " ") && word != strings.ToLower(word):
+		return false
+	case term.Kind == amount.TermHomonym, wordLikeName.MatchString(word):
+		return hasMarker && !startsName || clauseStart.MatchString(before) && clauseEnd.MatchString(after)
+	case term.Kind == amount.TermName, size > maxSymbolSize:
+		return true
+	}
+	return !startsName && (hasMarker || size > 2 || size == 2 && (word == code && after == "" || strings.TrimRight(before, "(0123456789") != before))
+}
+
+// findDeclaredLabel returns what follows "Currency:" or "Amounts in" at the start of text, or "". Punctuation ends a
+// label only after a spelling that one currency alone has, since "Dollars, Liberia" continues.
+func findDeclaredLabel(text string, network amount.Currency) string {
+	prefix := currencyField.FindString(text)
+	label := text[len(prefix):]
+	if prefix == "" || otherSubject.MatchString(label) {
+		return ""
+	}
+	if span := labelEnd.FindStringIndex(label); span != nil {
+		label = label[:span[0]]
+	}
+	terms := network.SplitTerms(label)
+	for index := 1; index < len(terms); index++ {
+		last := terms[index-1]
+		// Brackets qualify the label, unless they hold a figure such as an exchange rate.
+		gap := strings.TrimSpace(label[last.End:terms[index].Start])
+		if last.IsCurrency() && len(last.Codes) == 1 && gap != "" && (gap != "(" || strings.ContainsAny(label[last.End:], "123456789")) {
+			return label[:last.End]
 		}
-		name += " " + word
 	}
-	return name
+	if len(terms) == 0 && !strings.Contains(label, "/") {
+		return ""
+	}
+	return strings.TrimRight(label, " ,(-–")
+}
+
+// findScale returns the words of text that put the amounts in cents or thousands, or "".
+func findScale(text string, network amount.Currency) string {
+	text = amount.NormalizeDigits(text[:min(len(text), maxMentionTextSize)])
+	var previous amount.Term
+	for _, term := range network.SplitTerms(text) {
+		if match := scale.FindString(getContext(text, term.Start)); match != "" {
+			isAfterCurrency := (previous.Kind == amount.TermQualifier || previous.IsCurrency() && isMention(text, previous, network)) &&
+				strings.Trim(text[previous.End:term.Start], " _-–,('’") == ""
+			// In "Shillings thousand five hundred" and "Block (K)" the word is no unit.
+			isAlone := clauseEnd.MatchString(getContext(text, term.End))
+			switch word := strings.ToLower(text[term.Start:term.End]); {
+			case isAfterCurrency && (isAlone || previous.IsCurrency() && word != "thousand" && word != "k"):
+				return strings.TrimSpace(text[previous.Start : term.Start+len(match)])
+			case word != "k" && scaleMarker.MatchString(text[max(0, term.Start-maxContextSize):term.Start]):
+				return strings.TrimRight(match, " )],;:.")
+			}
+		}
+		previous = term
+	}
+	return ""
+}
+
+// bracketedText matches a part of a header such as "Amount (USD)".
+var bracketedText = regexp.MustCompile(`[(\[]([^()\[\]]+)`)
+
+// listHeaderUnits returns the currencies in the name of the amount column. Brackets around one make a label.
+func listHeaderUnits(name string, network amount.Currency) []string {
+	units := listMentions(name, network)
+	if unit := findScale(name, network); unit != "" {
+		units = append(units, unit)
+	}
+	for _, match := range bracketedText.FindAllStringSubmatch(name, -1) {
+		if len(listMentions("("+match[1]+")", network)) > 0 {
+			units = append(units, findDeclaredLabel(amount.NormalizeDigits("currency: "+match[1]), network))
+		}
+	}
+	return removeDuplicates(slices.DeleteFunc(units, func(unit string) bool { return unit == "" }))
 }

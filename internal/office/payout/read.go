@@ -27,6 +27,7 @@ type record struct {
 	units                      *statedUnit
 	// isHidden and isStruck mark a row that its author may have cancelled.
 	isHidden, isStruck bool
+	remark             string // that may cancel the row
 }
 
 type listReader struct {
@@ -38,6 +39,7 @@ type listReader struct {
 	trailingRows []sheet.Row
 
 	units  unitFinder
+	marks  markFinder
 	commas commaEvidence
 	// acceptsThreeDecimals lets 1,250 be 1.25.
 	acceptsThreeDecimals bool
@@ -60,7 +62,7 @@ func ReadList(data []byte, options Options) (*List, error) {
 	if reader.layout, err = findLayout(tables, options); err != nil {
 		return nil, err
 	}
-	reader.Source, reader.units = reader.layout.source, newUnitFinder(reader.layout, options)
+	reader.Source, reader.units, reader.marks = reader.layout.source, newUnitFinder(reader.layout, options), newMarkFinder(reader.layout)
 	if reader.layout.table.ExceedsRowCount(reader.layout.headerRow, MaxRowCount) {
 		return nil, errTooManyRows
 	}
@@ -169,6 +171,8 @@ func (r *listReader) collectRecords() error {
 		case row.Err != nil:
 			r.addProblem(row.Number, "%v; enclose the cell in quotes and double the quotes inside it", row.Err)
 		case !hasValue(row.Cells):
+		case row.Number == layout.headerRow+1 && isUnitRow(row, current):
+			r.units.headerUnits = append(r.units.headerUnits, strings.TrimSpace(current.amount.Value))
 		case hasQuotedPayment(row, layout.table.Delimiter):
 			r.addProblem(row.Number, "a quoted cell spans several lines and contains a payment; remove the stray quotes, such as ditto marks")
 		case strings.EqualFold(strings.Trim(current.account.Value, " \ufeff"), layout.names[layout.account]) && strings.EqualFold(strings.TrimSpace(current.amount.Value), layout.names[layout.amount]):
@@ -183,6 +187,7 @@ func (r *listReader) collectRecords() error {
 					return err
 				}
 				r.collectColumnUnits(row)
+				current.remark = r.collectMarks(row)
 			}
 			current.isHidden = row.Hidden
 			current.isStruck = slices.ContainsFunc(row.Cells, func(cell sheet.Cell) bool { return cell.IsStruck && !isBlank(cell) })
@@ -232,6 +237,7 @@ func (r *listReader) parseRecords() {
 		r.collectMentions(row)
 	}
 	r.checkUnits(r.records[:footerStart])
+	r.checkColours(r.records[:footerStart])
 	r.inferSeparator(r.records[:footerStart])
 	r.Rows, r.firstRows = make([]Row, 0, footerStart), make(map[uint32]int, footerStart)
 	for _, current := range r.records[:footerStart] {
@@ -271,6 +277,9 @@ func (r *listReader) parseRecord(current record) {
 			"delete the row, or remove that format to pay it")
 	} else if current.isStruck {
 		r.addProblem(current.number, "a cell is struck through, so the row may be cancelled; delete the row, or remove that format to pay it")
+	}
+	if current.remark != "" {
+		r.addProblem(current.number, "the remark %q may cancel the row; delete the row, or the remark to pay it", current.remark)
 	}
 	if current.isHidden {
 		r.addProblem(current.number, "the row is hidden or filtered out, so it may be cancelled; delete the row, or show it to pay it")

@@ -28,7 +28,10 @@ type commaEvidence struct {
 	hasText   bool // in the column after the amount
 	hasBlank  bool
 	hasNumber bool // as short as decimals, that cannot continue the amount
-	hasCount  bool // a digit that is unusual as the only decimal
+	// digitRowCount is the number of rows in which it holds a digit that is unusual as the only decimal.
+	digitRowCount int
+	// hasFixedDecimals marks an amount such as 12.50, beside which a whole one is unusual.
+	hasFixedDecimals bool
 
 	lastNumber int
 	isUnsorted bool // the column after the amount does not count upwards
@@ -56,7 +59,10 @@ func (r *listReader) collectCommaEvidence(row sheet.Row) {
 	evidence.isRagged = evidence.isRagged || len(row.Cells) != len(r.layout.names)
 	evidence.hasText = evidence.hasText || strings.ContainsFunc(next, unicode.IsLetter)
 	evidence.hasBlank = evidence.hasBlank || next == ""
-	evidence.hasCount = evidence.hasCount || len(next) == 1 && number%5 != 0
+	if len(next) == 1 && number%5 != 0 {
+		evidence.digitRowCount++
+	}
+	evidence.hasFixedDecimals = evidence.hasFixedDecimals || strings.HasSuffix(amountText, "0") && r.options.Currency.CountDecimals(amountText, amount.Point) > 0
 	whole, fraction, _ := strings.Cut(next, ".")
 	isShortNumber := whole != "" && len(whole) <= groupSize && amount.IsDigits(whole+fraction)
 	evidence.hasNumber = evidence.hasNumber || isShortNumber && (!isSplit || len(next) == groupSize && len(amountText) > groupSize && r.options.Currency.Decimals < groupSize)
@@ -83,16 +89,19 @@ func (r *listReader) canBeOneAmount(row sheet.Row, amountText, nextText string) 
 	return isAmount && bytes.Contains(row.Source, []byte(joined))
 }
 
-// checkCommas refuses the rows with two readings, unless every row has the header's width and the file shows that the
+// checkCommas refuses the rows with two readings, unless every row has the header's width, no amount has fixed decimals, and the file shows that the
 // column after the amount holds short numbers: by one that cannot be decimals, by numbering the rows, or as a count.
 func (r *listReader) checkCommas() {
 	evidence, next := &r.commas, r.layout.amount+1
 	if len(evidence.doubtful) == 0 {
 		return
 	}
-	if !evidence.isRagged && !evidence.hasText && next < len(r.layout.names) {
+	if !evidence.isRagged && !evidence.hasText && !evidence.hasFixedDecimals && next < len(r.layout.names) {
 		isNumbering := !evidence.isUnsorted && (evidence.rowCount > 2 || evidence.rowCount == 2 && evidence.lastNumber == 2)
-		isCount := evidence.hasCount && countHeader.MatchString(normalizeName(r.layout.names[next]))
+		// One row is no evidence for its own reading. Another shows the column by an empty cell, or by a further digit.
+		const minCountRowCount = 3
+		hasOtherRow := evidence.digitRowCount > 0 && evidence.hasBlank || evidence.digitRowCount > 1 && evidence.rowCount >= minCountRowCount
+		isCount := hasOtherRow && countHeader.MatchString(normalizeName(r.layout.names[next]))
 		if isNumbering || isCount || evidence.hasNumber && !evidence.hasBlank {
 			return
 		}

@@ -33,8 +33,11 @@ type Cell struct {
 	HasTextEffect bool
 	// IsStruck marks a cell whose text effect includes a strike-through.
 	IsStruck bool
+	Colours  Colours
 	// Label holds the distinct words and currency signs that the format of a Number shows beside it.
 	Label string
+	// LabelLocale is the locale that the format gives its currency sign, such as "409" or "es-CO".
+	LabelLocale string
 	// display is the value as text, where Value is not that. For a Number it is a result of parseIntegerTemplate.
 	display string
 }

@@ -1,6 +1,7 @@
 package sheet
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -20,23 +21,26 @@ const (
 type numberFormat struct {
 	problem         string // dateProblem, percentageProblem or empty
 	label           string // see Cell.Label
+	labelLocale     string
 	integerTemplate string // see parseIntegerTemplate
 }
 
-// styleTable collects the number format and the font of each cell style.
+// styleTable collects the number format, the font and the fill of each cell style.
 type styleTable struct {
 	customFormats       map[int]numberFormat
 	formatIDs           []int  // by style index
 	fontIDs             []int  // by style index
 	struckFonts         []bool // by font ID
 	struckDifferentials []bool // by the ID of a conditional format's style
+	colours             colourTable
 	section             string
 }
 
 func (t *styleTable) startElement(name, attributes []byte) error {
 	id, _ := strconv.Atoi(string(getAttribute(attributes, "numFmtId"))) // The default is General.
+	t.colours.startElement(t.section, string(name), attributes)
 	switch name := string(name); {
-	case name == "numFmts" || name == "fonts" || name == "cellXfs" || name == "dxfs":
+	case name == "numFmts" || name == "fonts" || name == "fills" || name == "cellXfs" || name == "dxfs":
 		t.section = name
 	case name == "dxf" && t.section == "dxfs":
 		t.struckDifferentials = append(t.struckDifferentials, false)
@@ -55,7 +59,7 @@ func (t *styleTable) startElement(name, attributes []byte) error {
 		fontID, _ := strconv.Atoi(string(getAttribute(attributes, "fontId"))) // The default is the first font.
 		t.formatIDs, t.fontIDs = append(t.formatIDs, id), append(t.fontIDs, fontID)
 	}
-	if max(len(t.formatIDs), len(t.customFormats), len(t.struckFonts), len(t.struckDifferentials)) > maxStyleCount {
+	if max(len(t.formatIDs), len(t.customFormats), len(t.struckFonts), len(t.struckDifferentials), len(t.colours.fills)) > maxStyleCount {
 		return fmt.Errorf("more than %d cell styles", maxStyleCount)
 	}
 	return nil
@@ -117,14 +121,8 @@ var (
 	formatToken        = regexp.MustCompile(`(?s)"[^"]*"|\[[^\]]*\]|[\\_*].|(?i:general|standard|e[+-]|s+[.,]0+)|.`)
 	timeDirective      = regexp.MustCompile(`(?i)^\[(h+|m+|s+|\$-(f800|f400|x-sysdate|x-systime).*)\]$`)
 	conditionDirective = regexp.MustCompile(`^\[[<>=]`)
-	currencyInFormat   = regexp.MustCompile(`^\[\$([^\]-]+)`)
+	currencyInFormat   = regexp.MustCompile(`^\[\$([^\]-]+)-?([^\],]*)`)
 )
-
-// dollarSignCodes holds the currencies that a spreadsheet writes as a dollar sign with a locale.
-var dollarSignCodes = map[string]string{
-	"[$$-2c0a]": "ARS", "[$$-c09]": "AUD", "[$$-1009]": "CAD", "[$$-c0c]": "CAD", "[$$-340a]": "CLP", "[$$-240a]": "COP",
-	"[$$-5c0a]": "CUP", "[$$-80a]": "MXN", "[$$-1409]": "NZD", "[$$-4809]": "SGD",
-}
 
 // dateLetters are the date and time placeholders in lower case, with those that localised programs write.
 const dateLetters = "dmyhsegbjtaдмгчวดป"
@@ -152,7 +150,7 @@ func parseNumberFormat(code string) (format numberFormat) {
 			return numberFormat{problem: dateProblem}
 		case token[0] == '[':
 			if match := currencyInFormat.FindStringSubmatch(token); match != nil {
-				format.label += " " + match[1] + " " + dollarSignCodes[lower] + " "
+				format.label, format.labelLocale = format.label+" "+match[1]+" ", cmp.Or(format.labelLocale, match[2])
 			}
 		case token[0] == '"' || token[0] == '\\':
 			format.label += strings.Trim(token, `"\`)

@@ -169,6 +169,7 @@ func (s *rowScanner) endElement(name, text []byte) error {
 		}
 		cell.IsStruck = cell.IsStruck || s.effects.isStruck || s.book.styles.isStruck(s.styleIndex)
 		cell.HasTextEffect = cell.HasTextEffect || s.effects.hasAny || cell.IsStruck
+		cell.Colours = getOrZero(s.book.styles.colours.styles, s.styleIndex)
 		s.row.Cells = append(append(s.row.Cells, make([]Cell, gapSize)...), cell)
 		// Skipped columns and shared strings cost the caller time, and take no room in the XML.
 		return s.book.consumeBudget(gapSize + max(0, len(cell.Value)-len(text)))
@@ -217,7 +218,7 @@ func (s *rowScanner) decodeCell(text []byte) Cell {
 		return Cell{Kind: Invalid, Value: format.problem, display: s.book.formatSerial(string(text), format.problem)}
 	}
 	cell := decodeNumber(string(text))
-	if cell.Label = format.label; cell.Kind == Invalid {
+	if cell.Label, cell.LabelLocale = format.label, format.labelLocale; cell.Kind == Invalid {
 		cell.display = string(text)
 	} else if !strings.ContainsAny(cell.Value, "-.") {
 		cell.display = format.integerTemplate

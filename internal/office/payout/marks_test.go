@@ -1,0 +1,92 @@
+package payout
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/xuri/excelize/v2"
+
+	"github.com/bilvana/mixledger/internal/lab/knownissue"
+	"github.com/bilvana/mixledger/internal/ledger"
+)
+
+func buildFillStyle(rgb string) *excelize.Style {
+	return &excelize.Style{Fill: excelize.Fill{Type: "pattern", Pattern: 1, Color: []string{rgb}}}
+}
+
+// buildColouredList returns a list with a coloured header, and from row 2 one payment for each letter of pattern,
+// which selects the style of its cells from firstColumn to lastColumn. Column A holds a name.
+func buildColouredList(t *testing.T, pattern, firstColumn, lastColumn, footer string) []byte {
+	styles := map[rune]*excelize.Style{
+		'.': {}, 'w': buildFillStyle("FFFFFF"), 'b': buildFillStyle("DDEBF7"), 'y': buildFillStyle("FFFF00"), 'r': buildFillStyle("FF0000"), 'p': buildFillStyle("FFC7CE"),
+		'K': {Font: &excelize.Font{Color: "222222"}}, 'G': {Font: &excelize.Font{Color: "A6A6A6"}}, 'R': {Font: &excelize.Font{Color: "C00000"}},
+		'T': {Font: &excelize.Font{ColorTheme: new(5)}},
+	}
+	return editWorkbook(t, func(file *excelize.File) (err error) {
+		for index, letter := range "y" + pattern {
+			style, styleError := file.NewStyle(styles[letter])
+			err = errors.Join(err, styleError, file.SetCellStyle("Week 1", fmt.Sprint(firstColumn, index+1), fmt.Sprint(lastColumn, index+1), style))
+			if index > 0 {
+				err = errors.Join(err, file.SetSheetRow("Week 1", fmt.Sprint("A", index+1), &[]any{"Amal", ledger.FormatAccount(uint32(index)), 5}))
+			}
+		}
+		return errors.Join(err, file.SetCellStr("Week 1", fmt.Sprint("A", len(pattern)+3), footer))
+	})
+}
+
+func TestRowWithAnUnusualColourIsRefused(t *testing.T) {
+	for _, test := range []struct {
+		pattern, firstColumn, lastColumn, footer string
+		expectedRows                             []int
+	}{
+		{"....", "A", "C", "", nil}, {"bbbb", "A", "C", "", nil}, {".wK.", "A", "C", "", nil}, {"RRR", "C", "C", "", nil}, {"RRR", "A", "A", "", nil},
+		{".b.b", "A", "C", "", nil}, {"b.b..b.b.", "A", "C", "", nil}, {".p.p.p", "A", "C", "", nil}, {"..y.", "A", "A", "", nil},
+		{".b.b", "A", "C", "Cancelled households are not listed", nil},
+		{".y.", "A", "C", "", []int{3}}, {"r.", "A", "C", "", []int{2}}, {"rr.", "B", "B", "", []int{2, 3}}, {".r.r", "C", "C", "", []int{3, 5}},
+		{".G.G", "A", "C", "", []int{3, 5}}, {"..T", "A", "C", "", []int{4}}, {".b.y.b.b", "A", "C", "", []int{5}}, {"..R.", "A", "A", "", []int{4}},
+		{"...bb", "A", "C", "", []int{5, 6}}, {".b.b", "A", "C", "Shaded rows: do not pay", []int{3, 5}},
+	} {
+		list, err := ReadList(buildColouredList(t, test.pattern, test.firstColumn, test.lastColumn, test.footer), testOptions)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if !slices.EqualFunc(list.Problems, test.expectedRows, func(problem Problem, row int) bool { return problem.Row == row }) {
+			t.Errorf("%+v gave the problems %q", test, list.Problems)
+		}
+	}
+}
+
+func TestRowCancelledByAColourIsRefused(t *testing.T) {
+	requireResult(t, "legend", editWorkbook(t, func(file *excelize.File) error {
+		style, err := file.NewStyle(buildFillStyle("FF0000"))
+		return errors.Join(err, file.SetCellStyle("Week 1", "B2", "C2", style), file.SetCellStr("Week 1", "A4", "Red rows are cancelled"))
+	}), testOptions, "row 2: the row has a colour, and row 4 says")
+}
+
+func TestRowCancelledByARemarkIsRefused(t *testing.T) {
+	for expected, cells := range map[string][][2]string{
+		"row 2: the remark": {
+			{"note", "CANCELLED"}, {"name", "Amal (cancelled)"}, {"note", "Moved away, do not pay!"}, {"reference", "void"}, {"note", "Payment cancelled by Omar"},
+			{"statut", "Annulé"}, {"note", "ملغى"}, {"note", "duplicate of row 7"}, {"Cancelled?", "x"}, {"do not pay", "yes"},
+		},
+		"total 50.00.": {
+			{"note", "replaces a cancelled card"}, {"note", "Deceased husband"}, {"note", "avoid Fridays"}, {"status", "rejected"}, {"status", "already paid"},
+			{"Cancelled?", "No"}, {"Cancelled?", ""}, {"note", "new phone, checked"},
+		},
+	} {
+		for _, cell := range cells {
+			requireResult(t, cell[1], []byte(fillAccounts("account;amount;"+cell[0]+"\n$A;50;"+cell[1])), testOptions, expected)
+		}
+	}
+}
+
+func TestKnownIssueRowCancelledByAnUnknownMarkIsPaid(t *testing.T) {
+	t.Run("remark", func(t *testing.T) {
+		knownissue.ExpectFailure(t, checkRefused([]byte(fillAccounts("account,amount,note\n$A,50,left the camp"))))
+	})
+	t.Run("every second row", func(t *testing.T) {
+		knownissue.ExpectFailure(t, checkRefused(buildColouredList(t, ".y.y", "A", "C", "")))
+	})
+}

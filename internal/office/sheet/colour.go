@@ -1,0 +1,110 @@
+package sheet
+
+import "strconv"
+
+// Colour identifies the colour of a fill or a font. Zero is a white fill, and a black or dark grey font.
+type Colour uint32
+
+// Colours is the appearance of a cell without its conditional formats.
+type Colours struct{ Fill, Font Colour }
+
+// The high byte of a Colour says how the workbook defines it.
+const (
+	rgbColour Colour = (iota + 1) << 24
+	themeColour
+	indexedColour
+	patternColour
+
+	rgbMask = 0xffffff
+)
+
+func (c Colour) getChannels() (red, green, blue int) {
+	return int(c >> 16 & 0xff), int(c >> 8 & 0xff), int(c & 0xff)
+}
+
+// IsRed reports whether c is a red or a pink. The colours of a workbook's theme are not resolved.
+func (c Colour) IsRed() bool {
+	const minExcess, maxHueError = 0x28, 0x18
+	red, green, blue := c.getChannels()
+	return c&^rgbMask == rgbColour && red-max(green, blue) >= minExcess && green-blue < max(maxHueError, (red-green)/2)
+}
+
+// parseColour reads a colour element of a font or a fill (ECMA-376 part 1, 18.8.19).
+func parseColour(attributes []byte, isFont bool) Colour {
+	const maxDarkChannel, maxDarkTint, whiteTheme, blackTheme, red = 0x50, 0.3, 0, 1, 0xff0000
+	rgb, rgbError := strconv.ParseUint(getAttributeText(attributes, "rgb"), 16, 32)
+	theme, themeError := strconv.ParseUint(getAttributeText(attributes, "theme"), 10, 8)
+	index, indexError := strconv.ParseUint(getAttributeText(attributes, "indexed"), 10, 8)
+	tint, _ := strconv.ParseFloat(getAttributeText(attributes, "tint"), 64) // The default is 0.
+	switch {
+	case themeError == nil:
+		if isFont && theme == blackTheme && tint <= maxDarkTint || !isFont && theme == whiteTheme && tint >= 0 {
+			return 0
+		}
+		return themeColour | Colour(theme)<<8 | Colour(uint8(int(100*tint)))
+	case rgbError != nil && indexError == nil:
+		// The palette starts twice with black, white and red. The system's colours follow its 64 entries.
+		const paletteSize, repeatedCount = 64, 8
+		if index >= paletteSize {
+			return 0
+		}
+		if index >= 2*repeatedCount || index%repeatedCount > 2 {
+			return indexedColour | Colour(index)
+		}
+		rgb = []uint64{0, rgbMask, red}[index%repeatedCount]
+	case rgbError != nil:
+		return 0
+	}
+	colour := rgbColour | Colour(rgb&rgbMask)
+	if red, green, blue := colour.getChannels(); isFont && max(red, green, blue) <= maxDarkChannel || !isFont && rgb&rgbMask == rgbMask {
+		return 0
+	}
+	return colour
+}
+
+// colourTable collects the colours of each cell style.
+type colourTable struct {
+	fonts, fills []Colour  // by ID
+	styles       []Colours // by style index
+	isSolid      bool      // in the current fill
+}
+
+// startElement takes an element inside section of the style part. Fonts and fills precede the styles.
+func (t *colourTable) startElement(section, name string, attributes []byte) {
+	switch section + "/" + name {
+	case "fonts/font":
+		t.fonts = append(t.fonts, 0)
+	case "fonts/color":
+		setLast(t.fonts, parseColour(attributes, true))
+	case "fills/fill":
+		t.fills, t.isSolid = append(t.fills, 0), false
+	case "fills/patternFill":
+		pattern := getAttributeText(attributes, "patternType")
+		if t.isSolid = pattern == "solid"; !t.isSolid && pattern != "" && pattern != "none" {
+			setLast(t.fills, patternColour)
+		}
+	case "fills/gradientFill":
+		setLast(t.fills, patternColour)
+	case "fills/fgColor":
+		if t.isSolid {
+			setLast(t.fills, parseColour(attributes, false))
+		}
+	case "cellXfs/xf":
+		fillID, _ := strconv.Atoi(getAttributeText(attributes, "fillId")) // The default is the first.
+		fontID, _ := strconv.Atoi(getAttributeText(attributes, "fontId"))
+		t.styles = append(t.styles, Colours{Fill: getOrZero(t.fills, fillID), Font: getOrZero(t.fonts, fontID)})
+	}
+}
+
+func setLast(colours []Colour, colour Colour) {
+	if len(colours) > 0 {
+		colours[len(colours)-1] = colour
+	}
+}
+
+func getOrZero[T any](values []T, index int) (value T) {
+	if index < 0 || index >= len(values) {
+		return value
+	}
+	return values[index]
+}
