@@ -52,9 +52,10 @@ func (m *walletModel) waitForFinalStatuses(device *modelDevice) {
 		}
 		executed := m.n.ListExecuted(0)
 		for _, carried := range m.seller.ListCarried() {
-			// A void code stays unconfirmed, as documented.
-			if !carried.Status.IsFinal() && slices.ContainsFunc(executed, func(t ledger.ExecutedTransaction) bool { return t.ID.String() == carried.ID }) {
-				open = append(open, fmt.Sprintf("seller: executed code %s is %s", carried.ID, carried.Status))
+			isExecuted := slices.ContainsFunc(executed, func(t ledger.ExecutedTransaction) bool { return t.ID.String() == carried.ID })
+			// TestKnownIssueCodeOfAnotherKeyGetsNoOutcome covers a code whose key was replaced before it executed.
+			if !carried.Status.IsFinal() && (isExecuted || !m.hasReplacedKey(carried.ID)) {
+				open = append(open, fmt.Sprintf("seller: code %s is %s", carried.ID, carried.Status))
 			}
 		}
 		if len(open) == 0 {
@@ -67,6 +68,13 @@ func (m *walletModel) waitForFinalStatuses(device *modelDevice) {
 			return
 		}
 	}
+}
+
+func (m *walletModel) hasReplacedKey(transactionID string) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	signing := m.signings[transactionID]
+	return signing != nil && signing.device.isRetired
 }
 
 func (m *walletModel) findOrder(key string) *modelOrder {

@@ -184,19 +184,31 @@ func upgradeUnderLoad(t *testing.T, s *site, old release) {
 		}
 		return nil
 	})
-	s.failNextBlockWrite()
-	stopLoad()
-	checksLists := old.format >= chain.Format3 // Such a wallet signs no list until the network has answered its check.
+	waitForSignedList := func() {
+		s.waitUntil("a signed list", func() error {
+			if payment := p.readPayment("dia", "signed"); payment.Status != client.StatusSent {
+				return fmt.Errorf("list has the status %q", payment.Status)
+			}
+			return nil
+		})
+	}
+	// From format 3 on, a wallet signs no list until the network has answered its check. It is paused with its
+	// list signed, so that the list cannot finish before the validators stop.
+	checksLists := old.format >= chain.Format3
 	if checksLists {
 		p.listFlags = "--repeat"
+		p.queueLongList("dia", "ada", "signed")
+		waitForSignedList()
+		s.requireNoError(s.processes["dia"].SetPaused(true))
 	}
-	p.queueLongList("dia", "ada", "signed")
-	s.waitUntil("a signed list", func() error {
-		if payment := p.readPayment("dia", "signed"); payment.Status != client.StatusSent && !checksLists {
-			return fmt.Errorf("list has the status %q", payment.Status)
-		}
-		return nil
-	})
+	s.failNextBlockWrite()
+	stopLoad()
+	if checksLists {
+		s.requireNoError(s.processes["dia"].SetPaused(false))
+	} else {
+		p.queueLongList("dia", "ada", "signed")
+	}
+	waitForSignedList()
 	before := p.countByStatus()
 	// A wallet signs one such list per slot, so the last one is still queued when the wallet is killed.
 	for number := range 4 {

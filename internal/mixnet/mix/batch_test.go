@@ -173,6 +173,6 @@ func TestSlotFramesArePacedAndPauseWhileTheUplinkIsBusy(t *testing.T) {
 		network.advanceTo(25 * time.Second)
 		frame := last.takeFrames()[0]
 		duration := time.Duration(999*8*(frame.size+frameOverhead)) * time.Second / time.Duration(network.uplink*pacingPercent/100)
-		expectNear(t, "last frame", frame.at, 24*time.Second+duration)
+		expectWithin(t, "last frame", frame.at, 24*time.Second+duration, pacedFrameMargin)
 	})
 }

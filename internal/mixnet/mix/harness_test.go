@@ -271,7 +271,15 @@ func (n *testNetwork) expectDrops(id chain.ValidatorID, reason dropReason, expec
 
 func expectNear(t *testing.T, name string, actual, expected time.Duration) {
 	t.Helper()
-	if actual < expected || actual > expected+25*millisecond {
+	expectWithin(t, name, actual, expected, 10*millisecond)
+}
+
+// pacedFrameMargin covers the time for which a slot frame waits for the pacer.
+const pacedFrameMargin = 25 * millisecond
+
+func expectWithin(t *testing.T, name string, actual, expected, margin time.Duration) {
+	t.Helper()
+	if actual < expected || actual > expected+margin {
 		t.Errorf("%s is at %v, expected %v", name, actual, expected)
 	}
 }

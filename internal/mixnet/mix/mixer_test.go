@@ -41,7 +41,7 @@ func TestSlottedRoundTripHidesSendTimeAndContent(t *testing.T) {
 			if last = append(last, frames[len(frames)-1]); len(frames) != 2 || last[index].size != last[0].size || last[index].Proof.Header.Slot != 2 {
 				t.Fatalf("phone %d got %+v, expected one frame per slot, of one size for all phones", index, frames)
 			}
-			expectNear(t, "slot frame", last[index].at, 23*time.Second+2*linkDelay)
+			expectWithin(t, "slot frame", last[index].at, 23*time.Second+2*linkDelay, pacedFrameMargin)
 		}
 		if answer, isAuthentic := message.OpenAnswer(coverKeys, last[1].Reply); !hasAnswer(last[:1], keys) || answer != nil || !isAuthentic || last[2].Tag != 0 {
 			t.Fatal("expected an answer for the payer, an empty reply for the cover packet and a dummy for the silent phone")

@@ -78,6 +78,7 @@ func TestPhoneDoesNotAvoidAnHonestEntry(t *testing.T) {
 		"every third block is late": func(n *testNetwork, _ *testPhone, _ int) {
 			n.Update(func() { n.LateCommitPeriod = 3 })
 		},
+		"rare outages of 8 s":     repeatOutage(8, 133),
 		"outages of 8 s":          repeatOutage(8, 61),
 		"frequent outages of 8 s": repeatOutage(8, 47),
 		"every fifth beacon is lost": func(n *testNetwork, phone *testPhone, second int) {
@@ -99,18 +100,20 @@ func TestPhoneDoesNotAvoidAnHonestEntry(t *testing.T) {
 		},
 	} {
 		for schedule, adjust := range map[string]func(*chain.Parameters){"slotted": useShortDelays, "poisson": usePoisson} {
-			t.Run(name+"/"+schedule, func(t *testing.T) {
-				runNetwork(t, 3, adjust, func(n *testNetwork) {
-					phone := n.startSeededPhone(lossless, 3)
-					time.Sleep(4 * slotLength)
-					n.AdvanceToOffset(0)
-					for second := range 2000 {
-						applyFault(n, phone, second)
-						time.Sleep(time.Second)
-						phone.expectNoAvoidance()
-					}
+			for _, seed := range []byte{3, 4} {
+				t.Run(fmt.Sprint(name, "/", schedule, "/seed ", seed), func(t *testing.T) {
+					runNetwork(t, 3, adjust, func(n *testNetwork) {
+						phone := n.startSeededPhone(lossless, seed)
+						time.Sleep(4 * slotLength)
+						n.AdvanceToOffset(0)
+						for second := range 2000 {
+							applyFault(n, phone, second)
+							time.Sleep(time.Second)
+							phone.expectNoAvoidance()
+						}
+					})
 				})
-			})
+			}
 		}
 	}
 }
