@@ -23,9 +23,3 @@ In 64 Poisson runs with four patterns of outages, 9 phones avoided their entry a
 | A member that is readmitted with its first descriptor has no mix key for two rotations. | Not attempted. | `mixkey.TestKnownIssueReadmittedMemberHasNoMixKey` |
 
 **Test.** The cases `frequent outages of 8 s` and `every fifth beacon is lost` of `connection.TestPhoneDoesNotAvoidAnHonestEntry` fail without the fixes.
-
-**Also open after a roster change** (known-mix 14; no fix was attempted).
-
-- An announcement can be replayed after a change of only the mix key: `mixkey.TestKnownIssueAnnouncementIsReplayedAfterAMixKeyChange`.
-- One earlier statement suppresses that slot's suspicion certificate: `mix.TestKnownIssueStatementBeforeARosterChangeSuppressesTheCertificate`.
-- The new holder of an entry's ID inherits its congestion mark: `mix.TestKnownIssueNewHolderOfAnIDInheritsItsCongestionMark`.

@@ -84,9 +84,14 @@ func (a MixKeyAnnouncement) appendContent(buffer []byte) []byte {
 	return a.Key.Append(binary.BigEndian.AppendUint32(buffer, a.Epoch))
 }
 
-// SignBytes returns the message that Signature signs.
-func (a MixKeyAnnouncement) SignBytes(chainID Hash) []byte {
-	return BuildSignBytes(chainID, "mix key", a.appendContent(nil))
+// SignBytes returns the message that Signature signs. From Format4 on it includes Member.MixKey, so that a roster change
+// which replaces that key voids the earlier announcements.
+func (a MixKeyAnnouncement) SignBytes(chainID Hash, roster *Roster) []byte {
+	content := a.appendContent(nil)
+	if roster.Format >= Format4 && roster.Has(a.Validator) {
+		content = roster.Members[a.Validator].MixKey.Append(content)
+	}
+	return BuildSignBytes(chainID, "mix key", content)
 }
 
 // Append appends the binary form.

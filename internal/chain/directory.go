@@ -172,7 +172,7 @@ func (d *Directory) CheckAnnouncement(scheme Scheme, chainID Hash, announcement 
 	if curve.IsLowOrder(announcement.Key) {
 		return fmt.Errorf("mix key of validator %d has low order", id)
 	}
-	if !d.Roster.VerifySignature(scheme, id, announcement.SignBytes(chainID), announcement.Signature) {
+	if !d.Roster.VerifySignature(scheme, id, announcement.SignBytes(chainID, d.Roster), announcement.Signature) {
 		return fmt.Errorf("mix key of validator %d has an invalid signature", id)
 	}
 	return nil

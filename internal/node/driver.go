@@ -138,7 +138,7 @@ func (n *Node) announceMixKey() {
 		return
 	}
 	announcement := chain.MixKeyAnnouncement{Validator: state.Self, Epoch: directory.Pending.Epoch, Key: key}
-	announcement.Signature = n.signer.Sign(announcement.SignBytes(n.genesis.ID()))
+	announcement.Signature = n.signer.Sign(announcement.SignBytes(n.genesis.ID(), directory.Roster))
 	n.replica.SubmitActions(n.getSteadyTime(), chain.Actions{MixKeys: []chain.MixKeyAnnouncement{announcement}})
 }
 

@@ -114,7 +114,7 @@ func (n *Network) Commit(t testing.TB, actions chain.Actions) {
 func (n *Network) Announce(t testing.TB, id chain.ValidatorID, key chain.Key) chain.MixKeyAnnouncement {
 	t.Helper()
 	announcement := chain.MixKeyAnnouncement{Validator: id, Epoch: n.Directory.Pending.Epoch, Key: key}
-	announcement.Signature = n.Sign(t, NewBitmap(id), announcement.SignBytes(n.Genesis.ID()))
+	announcement.Signature = n.Sign(t, NewBitmap(id), announcement.SignBytes(n.Genesis.ID(), n.Directory.Roster))
 	return announcement
 }
 

@@ -329,7 +329,7 @@ func TestMixKeyAnnouncementsAreCommitted(t *testing.T) {
 	n := startNetwork(t, chain.MaxAnnouncements+2)
 	for _, node := range n.nodes {
 		announcement := chain.MixKeyAnnouncement{Validator: node.id, Epoch: node.store.directory.Pending.Epoch, Key: chain.Key{9, byte(node.id)}}
-		announcement.Signature = node.config.Signer.Sign(announcement.SignBytes(node.chainID))
+		announcement.Signature = node.config.Signer.Sign(announcement.SignBytes(node.chainID, node.store.directory.Roster))
 		node.SubmitActions(n.now, chain.Actions{MixKeys: []chain.MixKeyAnnouncement{announcement}})
 	}
 	n.runBlocks(3)

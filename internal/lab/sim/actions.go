@@ -58,7 +58,7 @@ func (sim *simulation) announceMixKey() {
 	directory := target.commit.Directory
 	if id, isMember := directory.Roster.FindVoteKey(target.validator.member.VoteKey); isMember {
 		announcement := chain.MixKeyAnnouncement{Validator: id, Epoch: directory.Pending.Epoch, Key: chain.Key{3, byte(target.index)}}
-		announcement.Signature = target.validator.signer.Sign(announcement.SignBytes(sim.genesis.ID()))
+		announcement.Signature = target.validator.signer.Sign(announcement.SignBytes(sim.genesis.ID(), directory.Roster))
 		target.submitActions(chain.Actions{MixKeys: []chain.MixKeyAnnouncement{announcement}})
 	}
 }

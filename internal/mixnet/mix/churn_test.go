@@ -270,7 +270,7 @@ func (n *churnNetwork) commitBlock(slot uint64, isChurning bool) {
 		key, found := process.ring.GetPublicKey(n.directory.Pending.Epoch)
 		if n.plan.IntN(2) == 0 && found && !n.directory.Announced.Has(id) {
 			announcement := chain.MixKeyAnnouncement{Validator: id, Epoch: n.directory.Pending.Epoch, Key: key}
-			announcement.Signature = process.signer.Sign(announcement.SignBytes(n.genesis.ID()))
+			announcement.Signature = process.signer.Sign(announcement.SignBytes(n.genesis.ID(), n.directory.Roster))
 			actions.MixKeys = append(actions.MixKeys, announcement)
 		}
 	}

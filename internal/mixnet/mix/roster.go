@@ -22,7 +22,8 @@ func (m *Mixer) applyLayerChange() {
 	m.publishHandoffState(false)
 }
 
-// markReplacedMembers marks the IDs that have lost their holder, in every slot for which it could have sent packets.
+// markReplacedMembers marks the IDs that have lost their holder, in every slot for which it could have sent packets, and
+// discards what this mix has recorded against that holder.
 func (m *Mixer) markReplacedMembers() {
 	previous, roster := m.knownRoster, m.getRoster()
 	m.knownRoster = roster
@@ -33,6 +34,7 @@ func (m *Mixer) markReplacedMembers() {
 		if roster.Has(id) && roster.Members[id].LinkKey == previous.Members[id].LinkKey {
 			continue
 		}
+		*m.concentrations.Get(id), *m.bundleRecords.Get(id) = concentration{}, bundleRecord{}
 		m.getSlotState(m.currentSlot + 1)
 		for _, state := range m.slots {
 			state.replaced.Set(id)

@@ -100,10 +100,9 @@ func (m *Mixer) sendToPeerOrSelf(self, to chain.ValidatorID, data []byte) {
 func (m *Mixer) collectStatement(from chain.ValidatorID, statement suspicion.Certificate) {
 	m.certifier.mutex.Lock()
 	defer m.certifier.mutex.Unlock()
-	collector, slot := m.certifier.collector, m.readCurrentSlot()
-	if collector == nil || collector.GetSlot() != slot {
-		collector = suspicion.NewCollector(m.config.Genesis.ID(), m.config.Scheme, m.getLatestState().Directory.Roster,
-			slot)
+	collector, slot, roster := m.certifier.collector, m.readCurrentSlot(), m.getLatestState().Directory.Roster
+	if collector == nil || !collector.AppliesTo(roster, slot) {
+		collector = suspicion.NewCollector(m.config.Genesis.ID(), m.config.Scheme, roster, slot)
 		m.certifier.collector = collector
 	}
 	if collector.Add(from, statement) {

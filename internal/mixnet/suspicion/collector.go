@@ -40,8 +40,10 @@ func NewCollector(chainID chain.Hash, scheme chain.Scheme, roster *chain.Roster,
 	return &Collector{chainID: chainID, scheme: scheme, roster: roster, slot: slot, statements: make(map[chain.ValidatorID]Certificate)}
 }
 
-// GetSlot returns the slot of the statements.
-func (c *Collector) GetSlot() uint64 { return c.slot }
+// AppliesTo reports whether the Collector is that of slot and of roster's epoch, both of which a statement signs.
+func (c *Collector) AppliesTo(roster *chain.Roster, slot uint64) bool {
+	return c.slot == slot && c.roster.Epoch == roster.Epoch
+}
 
 // Add records a member's first statement, or its answer to a request. It reports whether this statement is the one that
 // brings those received to a third of the stake.

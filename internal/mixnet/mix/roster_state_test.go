@@ -1,7 +1,6 @@
 package mix
 
 import (
-	"errors"
 	"math"
 	"testing"
 	"testing/synctest"
@@ -9,11 +8,9 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/chain/chaintest"
-	"github.com/bilvana/mixledger/internal/lab/knownissue"
 )
 
-// The first statement of a slot sets the roster epoch of the entry's collector.
-func TestKnownIssueStatementBeforeARosterChangeSuppressesTheCertificate(t *testing.T) {
+func TestStatementBeforeARosterChangeDoesNotSuppressTheCertificate(t *testing.T) {
 	const validatorCount = 6
 	countCertificates := func(sendsEarlyStatement bool) (certificateCount uint64) {
 		synctest.Test(t, func(t *testing.T) {
@@ -38,17 +35,12 @@ func TestKnownIssueStatementBeforeARosterChangeSuppressesTheCertificate(t *testi
 	if count := countCertificates(false); count != 1 {
 		t.Fatalf("the entry has %d certificates without an early statement, expected 1", count)
 	}
-	var violation error
-	if count := countCertificates(true); count == 0 {
-		violation = errors.New("the entry has no certificate, although 5 of 6 validators suspect the exit")
-	} else if count != 1 {
-		t.Fatalf("the entry has %d certificates, expected 1", count)
+	if count := countCertificates(true); count != 1 {
+		t.Errorf("the entry has %d certificates after an early statement, expected 1", count)
 	}
-	knownissue.ExpectFailure(t, violation)
 }
 
-// A middle stores an entry's congestion mark by ID, and a roster change does not clear it.
-func TestKnownIssueNewHolderOfAnIDInheritsItsCongestionMark(t *testing.T) {
+func TestNewHolderOfAnIDHasNoCongestionMark(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := startNetwork(t, 6, chain.ScheduleSlotted, nil)
 		network.advanceTo(2*slotLength + time.Second)
@@ -69,10 +61,8 @@ func TestKnownIssueNewHolderOfAnIDInheritsItsCongestionMark(t *testing.T) {
 		if name := middle.getRoster().Members[entryID].Name; name != "replacement" {
 			t.Fatalf("the holder of entryID is %q, expected the replacement", name)
 		}
-		var violation error
 		if middle.recordPairCount(entryID, 1) {
-			violation = errors.New("the new holder of entryID is marked at its first packet")
+			t.Error("the new holder of entryID is marked at its first packet")
 		}
-		knownissue.ExpectFailure(t, violation)
 	})
 }
