@@ -28,6 +28,9 @@ the replay of format 3; the six days, the sample and the special cases of correc
 **Cost.** One equal row needs `--repeats`, and so does a correction that adds a household of an earlier week. The remainder of a closed payout names that payout, not the week before.
 Deleted payouts keep each different paid row, up to 34 MB: 60,000 rows for ever at fixed amounts, or 35 more weeks if every amount is new.
 
+Against 150 open payouts of the same 60,000 rows, the rule took 2 ms in a block and a review 0.3 s on a validator (one run of `findRepeats` on a loaded machine).
+`TestEndToEndNothingIsPaidTwice` runs the first two symptoms with the real commands.
+
 **Replaced tests.** Four tests of the thresholds now run in format 3 as `TestFormat3…`, and `TestApprovalMustCoverEveryPayoutWithAnEqualRow` has format 4's cases. A correction that names the payout whose whole file
 it adds is now accepted, since it gives no later approval a cover. The test of half a paid file expected a rejection of a draft's first transaction, which has no effect; it now checks the last one and the payment.
 

@@ -34,7 +34,7 @@ func (m *machine) startEmptyWallet(name string, number uint32) string {
 // TestEndToEndNothingIsPaidTwice plays mistakes that could pay twice or too little. Each case has its own accounts.
 func TestEndToEndNothingIsPaidTwice(t *testing.T) {
 	t.Parallel()
-	network := startNetwork(t, 6, 20, getFastParameters())
+	network := startNetwork(t, 6, 24, getFastParameters())
 	account := ledger.FormatAccount
 	office := network.runCommand("registrar enrol-key %s --key @registrar", network.runCommand("key show @payer"))
 	network.executeProposal("issue %s 5000", office)
@@ -89,6 +89,31 @@ func TestEndToEndNothingIsPaidTwice(t *testing.T) {
 		requireText(t, m.runCommand("office approve 2027-w02.proposal --key @approver-2 --yes --api="), paid)
 		runPayout(m, "week.csv", "2027-w02")
 		m.requireBalance(account(5), "1100.00")
+	})
+	runCase("files that share single rows", func(t *testing.T, m *machine) {
+		m.writeRows("north.csv", account(20), 9, account(21), 9)
+		m.writeRows("east.csv", account(22), 9)
+		m.writeRows("south.csv", account(21), 9, account(22), 9, account(23), 9)
+		for _, name := range []string{"north", "east", "south"} {
+			m.approvePayout(name+".csv", name, office)
+		}
+		runPayout(m, "north.csv", "north")
+		runPayout(m, "east.csv", "east")
+		const run = "payout run south.csv --name %s --proposal %[1]s.proposal --key @payer"
+		requireText(t, m.runRefusedCommand(run, "south"), `--repeats "east" --repeats "north"`)
+		m.approvePayoutWith("--api= --repeats east", "south.csv", "south-offline", office)
+		requireText(t, m.runRefusedCommand(run, "south-offline"), `"north"`, "has paid 1 of these 3 rows")
+		m.requireBalance(account(21), "1009.00")
+
+		m.approvePayoutWith("--api= --repeats north --repeats east", "south.csv", "both", office)
+		runPayout(m, "south.csv", "both")
+		m.requireBalance(account(21), "1018.00")
+		m.writeRows("corrected.csv", account(21), 9, account(22), 9, account(23), 9, account(20), 9)
+		const correct = approve + " --api= --correct --replaces both.proposal --repeats north"
+		m.runCommand(correct, "corrected.csv", "both", office, "corrected.proposal")
+		m.runCommand("office approve corrected.proposal --key @approver-2 --yes")
+		m.runCommand("payout run corrected.csv --name both --proposal corrected.proposal --key @payer")
+		m.requireBalance(account(20), "1018.00")
 	})
 	runCase("new file under an old name", func(t *testing.T, m *machine) {
 		m.writeRows("first.csv", account(6), 30)

@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/bilvana/mixledger/internal/chain"
@@ -83,5 +84,33 @@ func TestFormat3WithdrawalOfRowsAcknowledgesNoRepetition(t *testing.T) {
 			}
 			f.requireApproval(approval{name: "south", payers: payers, rows: rows[:4]}, ledger.OutcomeRepeatsEarlier)
 		})
+	}
+}
+
+// The root is the one that 518807f computes.
+func TestFormat3ApprovalsKeepTheirRoots(t *testing.T) {
+	const expected = "80547f7828d29c06c88c62ec5e707020bf4ec1e26e36c2e5b5a61590f5e49d68"
+	f, random := newFormatFixture(t, chain.Format3, 9, 1_000_000), rand.New(rand.NewPCG(3, 3))
+	for step := range 1500 {
+		drawName := func() string { return fmt.Sprint([]string{"w", "w", "W0"}[random.IntN(3)], step/20+random.IntN(3)) }
+		var rows []ledger.Output
+		for recipient := range uint32(8) {
+			if random.IntN(2) == 0 || recipient == 7 && len(rows) == 0 {
+				rows = append(rows, ledger.Output{Recipient: recipient + 1, Amount: uint64(1 + step/100*2 + random.IntN(5)/4)})
+			}
+		}
+		switch operation, name := random.IntN(20), drawName(); {
+		case operation < 13:
+			f.commitBlock(f.signApproval(approval{name: name, repeats: drawName(), payers: []uint32{0}, rows: rows})...)
+		case operation < 17:
+			f.commitBlock(f.signNext(ledger.UnsignedTransaction{Kind: ledger.KindPayout, Payout: ledger.DerivePayoutID(name), Outputs: rows}))
+		case operation < 19:
+			f.commitBlock(f.signReversal(name, rows[0].Recipient, 0, rows[0].Amount))
+		default:
+			f.commitBlock(f.signClosure(name))
+		}
+	}
+	if actual := f.state.GetSummary().SystemRoot.String(); actual != expected {
+		t.Errorf("SystemRoot is %s, expected %s", actual, expected)
 	}
 }

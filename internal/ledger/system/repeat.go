@@ -203,8 +203,8 @@ func (s *State) FindRepeats(id ledger.PayoutID, rows *Payout, signed Acknowledge
 	return s.findRepeats(id, rows, signed, log, true)
 }
 
-// findRepeats takes the rows that the payout with ownID is to have. Without includesCovered, it skips the covered
-// payouts and counts no rows.
+// findRepeats takes the rows that the payout with ownID is to have. Without includesCovered, it returns only the
+// latest payout that is not covered, and counts no rows.
 func (s *State) findRepeats(ownID ledger.PayoutID, rows *Payout, signed Acknowledgement, log []Record, includesCovered bool) (repeats []Repeat) {
 	present, covered := cmp.Or(s.Payouts[ownID], new(Payout)), s.newCoverage(log)
 	completed := &coverage{covered.payouts, covered.numbers, make(map[ledger.PayoutID]uint64)}
@@ -229,17 +229,20 @@ func (s *State) findRepeats(ownID ledger.PayoutID, rows *Payout, signed Acknowle
 			continue
 		}
 		repeat := Repeat{ID: id, Name: other.Name, IsCovered: covered.coversRows(id, recipients)}
+		if !includesCovered && repeat.IsCovered {
+			continue
+		} else if !includesCovered {
+			return []Repeat{repeat}
+		}
 		if repeat.NeedsName = !repeat.IsCovered && !completed.coversRows(id, recipients); repeat.NeedsName {
 			completed.addNamed(id, signed.KnownHeight)
 		}
 		for _, recipient := range recipients {
-			if includesCovered && !isCounted[recipient] {
+			if !isCounted[recipient] {
 				isCounted[recipient], repeat.LatestRowCount = true, repeat.LatestRowCount+1
 			}
 		}
-		if includesCovered || !repeat.IsCovered {
-			repeats = append(repeats, repeat)
-		}
+		repeats = append(repeats, repeat)
 	}
 	return repeats
 }

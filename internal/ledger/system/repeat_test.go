@@ -1,6 +1,11 @@
 package system
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger"
+)
 
 func TestSimilarNames(t *testing.T) {
 	for names, expected := range map[[2]string]bool{
@@ -12,6 +17,23 @@ func TestSimilarNames(t *testing.T) {
 	} {
 		if actual := buildNameKey(names[0]) == buildNameKey(names[1]); actual != expected {
 			t.Errorf("%q gave %t, expected %t", names, actual, expected)
+		}
+	}
+}
+
+func TestEarliestPayoutLosesItsKeptRowsBeyondTheLimit(t *testing.T) {
+	state := NewState(&chain.Roles{})
+	for index, keptCount := range []int{2, maxKeptRows - 2, 0} {
+		payout := NewCandidate("", nil)
+		payout.Payers, payout.ApprovalNumber, payout.keptRows = []uint32{0}, uint64(index+1), make([]ledger.Output, keptCount)
+		state.Payouts[ledger.PayoutID{byte(index)}] = payout
+	}
+	editor := state.NewEditor(&chain.Protocol{Format: chain.Format4}, 1, 0)
+	editor.editPayout(ledger.PayoutID{2}).setRow(1, PayoutRow{Amount: 5, Paid: true})
+	editor.keepPaidRows(ledger.PayoutID{2}, nil)
+	for index, expected := range []int{0, maxKeptRows - 2, 1} {
+		if actual := len(editor.GetPayout(ledger.PayoutID{byte(index)}).keptRows); actual != expected {
+			t.Errorf("payout index %d keeps %d rows, expected %d", index, actual, expected)
 		}
 	}
 }
