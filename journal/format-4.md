@@ -22,6 +22,7 @@ block of format 4 sets it. test/upgrade runs from all three releases, and throug
 | One equal row repeats a payout. First byte 59 names several; a payout stores its names, the heights of corrected rows, and its paid rows once its pages are deleted | [Shared rows](bug-shared-rows.md) |
 | The salt of a payout's latest approval, which an offline correction signs in first byte 59; the heights of restored roles (outcome 32) | [Delayed instructions](bug-delayed-instructions.md) |
 | Outcome 28 | [Already paid](bug-already-paid-amount.md) |
+| A mix key announcement also signs the mix key of its roster entry | A replayed one restored a replaced key |
 | Durations of at most two years | [Parameters](bug-parameter-limits.md) |
 | Order IDs, with first bytes 12 and 13, section `0xa2` and outcome 44; a known count in every part of a list, with first bytes 14 and 15; row records | [Copies paid twice](bug-copies-pay-twice.md) |
 | A received entry has the order ID of its part | Nothing else ties a direct payment to its sale. It costs 7 B of ID and up to 3 B of sender in a page |
