@@ -11,6 +11,7 @@ but only online, at signing, for six days and for the latest payout, and kept a 
 | A file overlapped two payouts, and `--repeats` named the later one | `TestRepeatsFlagHidesNoOverlapWithAnEarlierPayout` |
 | A payout had one acknowledged row of another, and a correction added more | `TestAcknowledgedRowHidesNoOverlapOfACorrection` |
 | Half of a paid file passed offline, or after six days | `TestHalfOfAPaidFileIsNotApprovedAgainUnderANewName`, `TestFileThatSharesOneRowWithAPayoutNeedsItsName` |
+| Rows that 0.1.0 or 0.2.0 had just paid passed without a note | `TestApprovalMustCoverAnUnfundedPayoutWithOneEqualRow` |
 | Part of a paid file passed after 256 later closures | `TestEveryPaidRowIsRecognisedAfter256Closures` |
 
 **Fix.** One rule at execution: a row that another payout pays is added only by an approval that covers that payout. An approval names several payouts, and a payout

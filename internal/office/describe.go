@@ -77,15 +77,17 @@ func (p *Proposal) Describe(genesis *chain.Genesis) string {
 		d.addLine("Note", "%s", strings.Map(replaceUnprintable, note))
 	}
 	switch {
-	case p.changesSupply() && p.KnownHeight == 0:
-		d.addLine("Unless", "an equal one has ever executed")
+	case p.changesSupply() && p.KnownHeight == 0 && p.RepeatSlot == 0:
+		d.addLine("Unless", "an equal one has executed under version 0.3.0 or later")
+	case p.changesSupply() && p.KnownHeight == 0: // RepeatSlot alone decides about the records of format 3.
+		d.addLine("Unless", "an equal one has executed under a later version than 0.3.0")
 	case p.changesSupply():
 		d.addLine("Unless", "an equal one has executed after block %d", p.KnownHeight)
 	case p.KnownHeight != 0:
 		d.addLine("Based on", "block %d", p.KnownHeight)
 	}
 	if p.RepeatSlot != 0 {
-		d.addLine("Unless", "an equal one has executed since %s", formatSlot(genesis, p.RepeatSlot))
+		d.addLine("Unless", "an equal one has executed since %s, under version 0.3.0 or later", formatSlot(genesis, p.RepeatSlot))
 	}
 	if p.ExpirySlot != 0 {
 		d.addLine("Expires", "%s", formatSlot(genesis, p.ExpirySlot))

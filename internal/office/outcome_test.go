@@ -287,3 +287,14 @@ func TestOfflineCorrectionMustReplaceTheLatestProposal(t *testing.T) {
 		requireError(t, submitAction(t, office, withheld), ledger.OutcomeApprovalChanged.String())
 	})
 }
+
+func TestDescriptionStatesWhichEqualIssuesRejectAProposal(t *testing.T) {
+	genesis, _, _ := apitest.NewGenesis(2)
+	for repeatSlot, expected := range []string{"executed under version 0.3.0 or later", "executed under a later version than 0.3.0"} {
+		proposal := Proposal{Action: issueAction}
+		proposal.RepeatSlot = uint64(repeatSlot)
+		if description := proposal.Describe(genesis); !strings.Contains(description, expected) {
+			t.Errorf("expected %q in:\n%s", expected, description)
+		}
+	}
+}

@@ -99,6 +99,16 @@ func TestPayoutOfFormat3CoversTheEarlierOnes(t *testing.T) {
 		approvalStep{"third", "second", rows, true}, approvalStep{"fourth", "third", rows, true})
 }
 
+func TestApprovalMustCoverAnUnfundedPayoutWithOneEqualRow(t *testing.T) {
+	for format, kind := range map[chain.Format]ledger.Kind{chain.Format1: ledger.KindApprovePayout, chain.Format2: ledger.KindRevisePayout} {
+		f, south := newFormatFixture(t, format, 4, 100), buildRows(2, 5, 3, 5)
+		f.commitBlock(f.signOldApproval(kind, "north", buildRows(1, 5, 2, 5)))
+		f.requireOutcomes(f.signRelease("north", 0, 2, 5), ledger.OutcomeConfirmed)
+		f.setParent(1000, chain.Protocol{})
+		f.requireSteps(false, approvalStep{"south", "", south, false}, approvalStep{"south", "north", south, true})
+	}
+}
+
 // close256Payouts makes the ledger delete the pages of every payout that is closed now.
 func (f *fixture) close256Payouts() {
 	for index := range 256 {
