@@ -8,7 +8,6 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
-	"github.com/bilvana/mixledger/internal/consensus/tendermint"
 	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
@@ -69,29 +68,6 @@ func TestKnownIssueApproverWhoFalselyClaimsACurrentDiskRevertsBlocks(t *testing.
 			n.requireNoError(node.AttestAndApproveRestart(n.now, 3))
 		}
 	}))
-}
-
-// A stale approver's process ends after the intact validators have locked the restart block.
-func TestKnownIssueInterruptedRecoveryNeedsASecondRestart(t *testing.T) {
-	n := startNetwork(t, 4)
-	n.runBlocks(2)
-	n.haltByWiping(n.nodes[2:]...)
-	n.filter = func(_, _ chain.ValidatorID, message protocol.Message) bool { return dropPrecommits(message) }
-	n.approveRestart(n.nodes...)
-	for _, node := range n.nodes[:2] {
-		n.runUntil(slotLength, "a lock", func() bool { return node.guard.signer.GetRecord().State.LockedRound != tendermint.NoRound })
-	}
-	takeBackups(n.nodes[2:]...)()
-	n.filter = nil
-	n.runFor(slotLength)
-	clear(n.votes) // A stale approver may contradict its lost votes.
-	n.approveRestart(n.nodes[2:]...)
-	n.runToHeight(3, time.Minute)
-	var violation error
-	if n.runFor(time.Minute); n.getHeight() == 3 {
-		violation = fmt.Errorf("the chain halts again at restart block %d", n.getHeight())
-	}
-	knownissue.ExpectFailure(t, violation)
 }
 
 func TestKnownIssueSnapshotOfAnotherChainIsInstalledIfNoHolderHasTheLastHeader(t *testing.T) {

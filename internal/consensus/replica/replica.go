@@ -279,6 +279,7 @@ func (r *Replica) dispatchMessage(from chain.ValidatorID, message protocol.Messa
 
 func (r *Replica) updateGuard() {
 	r.guard.update()
+	r.current.renewApproval()
 	r.guard.sendProbe()
 	r.guard.repeatForkEvidence()
 	r.guard.announceVoting(r.current.round.position, r.store.snapshots.GetOffer())

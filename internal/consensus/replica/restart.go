@@ -95,6 +95,19 @@ func (h *heightState) advanceRestart() {
 	h.sendVotes()
 }
 
+// renewApproval repeats a restart whose block has left a third of the stake stale. A stale approver that started after
+// the others had locked that block may have voted above it, so only a second one releases it.
+func (h *heightState) renewApproval() {
+	if (h.guard.signer.IsStale() || h.hasRestartClaims()) && h.guard.signer.RenewApproval() {
+		h.emit(approvalsChanged)
+	}
+}
+
+// hasRestartClaims reports whether a third of the stake claims to be in the restart rounds.
+func (h *heightState) hasRestartClaims() bool {
+	return h.roster.IncludesHonest(h.roster.SumStake(h.listEntered(chain.RestartRound)))
+}
+
 // forgetApproval keeps Status.RestartApprovers true when the approval of a stale validator has ended with its process.
 func (h *heightState) forgetApproval(id chain.ValidatorID) {
 	if signer.IsRestartRound(h.claimedRounds[id]) {
@@ -105,7 +118,7 @@ func (h *heightState) forgetApproval(id chain.ValidatorID) {
 
 // updateRestartClaims suspends the ordinary rounds for as long as they cannot have a quorum.
 func (h *heightState) updateRestartClaims() {
-	isInRestartRound := signer.IsRestartRound(h.schedule.round) || h.roster.IncludesHonest(h.roster.SumStake(h.listEntered(chain.RestartRound)))
+	isInRestartRound := signer.IsRestartRound(h.schedule.round) || h.hasRestartClaims()
 	if isInRestartRound != h.guard.isInRestartRound {
 		h.guard.isInRestartRound = isInRestartRound
 		h.emit(approvalsChanged | progressClaimed)

@@ -194,11 +194,15 @@ func TestOldApprovalsDoNotReleaseLostDisks(t *testing.T) {
 	n.runUntil(2*time.Minute, "the restart", func() bool {
 		return lagging[0].getHeight() == 3 && wiped[0].getHeight() == 3
 	})
-	n.requireHalted()
-	if slices.ContainsFunc(wiped, func(node *testNode) bool { return !node.guard.signer.IsStale() }) {
-		t.Fatal("a wiped validator was released below a vote that it had forgotten")
+	n.runUntil(2*time.Minute, "the second restart", func() bool {
+		if slices.ContainsFunc(wiped, func(node *testNode) bool { return node.getHeight() < 4 && !node.guard.signer.IsStale() }) {
+			t.Fatal("a wiped validator was released below a vote that it had forgotten")
+		}
+		return !slices.ContainsFunc(wiped, func(node *testNode) bool { return node.getHeight() < 4 })
+	})
+	if height := wiped[0].store.roster.RestartHeight; height != 4 {
+		t.Fatalf("the last restart block is %d, expected 4", height)
 	}
-	n.approveRestart(n.nodes...)
 	n.requireResumed()
 }
 

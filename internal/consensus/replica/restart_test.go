@@ -12,6 +12,7 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/consensus/signer"
+	"github.com/bilvana/mixledger/internal/consensus/tendermint"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
@@ -297,4 +298,29 @@ func TestChainResumesAfterAnAbandonedRestart(t *testing.T) {
 	n.runFor(slotLength)
 	returnDisks()
 	n.runToHeight(3, 15*time.Second)
+}
+
+// A stale approver's process ends after the intact validators have locked the restart block.
+func TestInterruptedRecoveryNeedsNoSecondApproval(t *testing.T) {
+	n := startNetwork(t, 4)
+	n.runBlocks(2)
+	n.haltByWiping(n.nodes[2:]...)
+	n.filter = func(_, _ chain.ValidatorID, message protocol.Message) bool { return dropPrecommits(message) }
+	n.approveRestart(n.nodes...)
+	for _, node := range n.nodes[:2] {
+		n.runUntil(slotLength, "a lock", func() bool { return node.guard.signer.GetRecord().State.LockedRound != tendermint.NoRound })
+	}
+	takeBackups(n.nodes[2:]...)()
+	n.filter = nil
+	n.runFor(slotLength)
+	clear(n.votes) // A stale approver may contradict its lost votes.
+	n.approveRestart(n.nodes[2:]...)
+	n.runToHeight(3, time.Minute)
+	if n.runFor(time.Minute); n.getHeight() == 3 {
+		t.Fatalf("the chain halts again at restart block %d", n.getHeight())
+	}
+	n.requireResumed()
+	if height := n.nodes[0].store.roster.RestartHeight; height != 4 {
+		t.Fatalf("the last restart block is %d, expected 4", height)
+	}
 }

@@ -38,7 +38,17 @@ func (s *Signer) hasCompletedRestart() bool {
 
 // IsRestartApproved reports whether an approval holds at the height after the tip.
 func (s *Signer) IsRestartApproved() bool {
-	return s.isApprovedAt(s.tip.Height+1) && s.tip.Roster.RestartHeight < s.approvedHeight
+	return s.isApprovedAt(s.tip.Height+1) && (s.tip.Roster.RestartHeight < s.approvedHeight || s.renewedHeight == s.tip.Height+1)
+}
+
+// RenewApproval has an approval that the tip's restart block has ended hold for the next height too, within its
+// ApprovalSpan. It reports whether that is a change.
+func (s *Signer) RenewApproval() (isRenewed bool) {
+	if s.tip.Roster.RestartHeight != s.tip.Height || s.IsRestartApproved() {
+		return false
+	}
+	s.renewedHeight = s.tip.Height + 1
+	return s.IsRestartApproved()
 }
 
 func (s *Signer) isApprovedAt(height uint64) bool {

@@ -83,6 +83,8 @@ type Signer struct {
 	isSynchronized, isConfirmed, isChecked bool
 	// approvedHeight is the first height of the operator's approval of a restart, or 0.
 	approvedHeight uint64
+	// renewedHeight is the height of the latest RenewApproval, or 0.
+	renewedHeight uint64
 	// hasOperatorApproval means that the approval was given to this process, and not read from the disk. isAttested
 	// means that the operator has also stated that the disk is current.
 	hasOperatorApproval, isAttested bool
