@@ -15,10 +15,10 @@ const (
 	maxBlockFailures = 2
 	// maxReplayTime starts it too, since faulty sources can deliver each block just in time.
 	maxReplayTime = 30 * time.Second
-	// offerTimeout doubles for a peer each time that it expires after a certified first chunk. Each chunk adds its time
-	// at minSnapshotBytesPerSecond.
-	offerTimeout         = time.Minute
-	maxOfferTimeoutCount = 8
+	// offerTimeout doubles for a peer each time that it expires, but only maxSilentTimeoutCount times without a
+	// certified first chunk. Each chunk adds its time at minSnapshotBytesPerSecond.
+	offerTimeout                                = 7500 * time.Millisecond
+	maxSilentTimeoutCount, maxOfferTimeoutCount = 3, 11
 )
 
 type fallback struct {
@@ -74,13 +74,12 @@ func (c *Client) updateFallback() {
 		f.behindSince = c.config.GetTime()
 	}
 	if d := f.download; d != nil {
-		isExpired := c.config.IsDue(f.deadline)
+		isExpired := !d.isComplete() && c.config.IsDue(f.deadline) // checkAncestry has its own timeout.
 		if !isExpired && d.failureCount == 0 && d.id.Number > c.height {
 			d.persistentTimeout = c.getFallbackTimeout()
 			return
 		}
-		if isExpired && d.size > 0 {
-			source := c.peers.Get(f.source)
+		if source := c.peers.Get(f.source); isExpired && (d.size > 0 || source.offerTimeoutCount < maxSilentTimeoutCount) {
 			source.offerTimeoutCount = min(source.offerTimeoutCount+1, maxOfferTimeoutCount)
 		}
 		f.download, f.deadline = nil, time.Time{}

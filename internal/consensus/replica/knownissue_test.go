@@ -100,34 +100,3 @@ func TestKnownIssueForkBeforeARosterChangeHaltsNoOtherValidator(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, violation)
 }
-
-// No old block is available, and only validator 2 offers the true snapshot. Validator 3 offers a smaller one and is silent.
-func TestKnownIssueFalseSnapshotOfferDelaysCatchUpByAMinute(t *testing.T) {
-	n := startNetwork(t, 4)
-	n.runBlocks(16)
-	n.filter = func(from, _ chain.ValidatorID, message protocol.Message) bool {
-		switch message := message.(type) {
-		case *protocol.Status:
-			if from == 1 {
-				message.Snapshot = protocol.SnapshotOffer{}
-			}
-			if from == 3 {
-				message.Snapshot.Size = 1
-			}
-		case *protocol.Chunk:
-			if message.Object.Kind == protocol.ObjectSnapshot {
-				return from == 2
-			}
-			*message = protocol.Chunk{ChunkRequest: message.ChunkRequest}
-		}
-		return true
-	}
-	n.nodes[0].restartWith(vfs.NewMemory())
-	startedAt := n.now
-	n.runUntil(10*time.Minute, "a snapshot", func() bool { return n.nodes[0].getHeight() > 0 })
-	var violation error
-	if delay := n.now.Sub(startedAt); delay > 30*time.Second {
-		violation = fmt.Errorf("the snapshot took %v", delay)
-	}
-	knownissue.ExpectFailure(t, violation)
-}

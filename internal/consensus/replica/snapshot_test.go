@@ -166,3 +166,32 @@ func TestSlowBlocksDoNotSuppressASinglePeersSnapshot(t *testing.T) {
 	n.nodes[0].restartWith(vfs.NewMemory())
 	n.runUntil(40*time.Second, "a snapshot", func() bool { return n.nodes[0].slowPaths["snapshot installed"] > 0 })
 }
+
+// No old block is available, and only validator 2 offers the true snapshot. Validator 3 offers a smaller one and is silent.
+func TestFalseSnapshotOfferDelaysCatchUpBriefly(t *testing.T) {
+	n := startNetwork(t, 4)
+	n.runBlocks(16)
+	n.filter = func(from, _ chain.ValidatorID, message protocol.Message) bool {
+		switch message := message.(type) {
+		case *protocol.Status:
+			if from == 1 {
+				message.Snapshot = protocol.SnapshotOffer{}
+			}
+			if from == 3 {
+				message.Snapshot.Size = 1
+			}
+		case *protocol.Chunk:
+			if message.Object.Kind == protocol.ObjectSnapshot {
+				return from == 2
+			}
+			*message = protocol.Chunk{ChunkRequest: message.ChunkRequest}
+		}
+		return true
+	}
+	n.nodes[0].restartWith(vfs.NewMemory())
+	startedAt := n.now
+	n.runUntil(10*time.Minute, "a snapshot", func() bool { return n.nodes[0].getHeight() > 0 })
+	if delay := n.now.Sub(startedAt); delay > 30*time.Second {
+		t.Fatalf("the snapshot took %v", delay)
+	}
+}
