@@ -11,3 +11,6 @@ when a certificate names it. With late quorums, 30 rounds left 23 blocks in memo
 **Cost.** The write no longer overlaps the collection of prevotes; I did not measure that. A halt can add one block of disk per round.
 
 **Tests.** `TestLockedBlockIsOnTheDisksOfItsPrevoters`, `TestLateQuorumsOfAHaltKeepFewBlocksInMemory`, and the mutation "prevoted block is not stored".
+
+**Memory of the downloads.** The candidates of a long halt were all downloaded at once, each into memory. None may wait for another, since
+any may be lost, so those beyond 32 MiB now go to scratch files (`TestCandidateDownloadsShareAMemoryLimit`).

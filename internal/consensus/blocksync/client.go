@@ -13,7 +13,7 @@ const (
 	// maxPendingRequests keeps about 2 MB in flight, which fills a home downlink without overflowing its queue.
 	maxPendingRequests = 32
 	catchUpWindow      = 16 // blocks
-	// maxDownloadedBytes bounds the blocks that wait for an earlier one.
+	// maxDownloadedBytes bounds the blocks that wait for an earlier one, and the candidates that are downloaded into memory.
 	maxDownloadedBytes = 32 << 20
 	// snapshotHeadStart is how long a snapshot is downloaded before blocks are fetched beside it.
 	snapshotHeadStart = 5 * time.Second

@@ -65,7 +65,7 @@ type attempt struct {
 	primary chain.ValidatorID
 	proof   chain.BlockProof
 	size    int
-	// chunks holds the content, or file if it is a snapshot.
+	// chunks holds the content, or file if it is a snapshot or a candidate beyond maxDownloadedBytes.
 	chunks [][]byte
 	file   vfs.File
 	// progressDeadline is when a snapshot's download gives way to that of a newer one, unless further chunks arrive.
@@ -291,10 +291,7 @@ func (c *Client) addChunk(d *download, from chain.ValidatorID, chunk *protocol.C
 		if d.size == 0 {
 			d.primary, d.proof, d.size, d.receivedLater = from, chunk.Proof, chunk.Size, make(map[int]bool)
 		}
-		if d.id.Kind != protocol.ObjectSnapshot {
-			d.chunks = append(d.chunks, make([][]byte, d.getChunkCount()-len(d.chunks))...)
-			d.chunks[chunk.Index] = chunk.Data
-		} else if c.storeSnapshotChunk(d, chunk) != nil {
+		if c.storeChunk(d, chunk) != nil {
 			// This is not fatal, since a false offer may have filled the disk.
 			c.config.CountDrop("snapshot chunk not written")
 			d.restartAttempt()
@@ -305,6 +302,40 @@ func (c *Client) addChunk(d *download, from chain.ValidatorID, chunk *protocol.C
 		d.contributors.Set(from)
 		d.rejected, d.silent = d.rejected.Subtract(d.silent), chain.Bitmap{}
 	}
+}
+
+// storeChunk keeps a candidate in a file if the others fill the memory limit. A halt can leave any number of candidates,
+// and none may wait for another, since any may be lost.
+func (c *Client) storeChunk(d *download, chunk *protocol.Chunk) error {
+	if d.id.Kind == protocol.ObjectSnapshot {
+		return c.storeSnapshotChunk(d, chunk)
+	}
+	if d.chunks == nil {
+		otherBytes := 0
+		for _, other := range c.downloads {
+			if other.id.Kind == protocol.ObjectCandidate && other.chunks != nil {
+				otherBytes += other.size
+			}
+		}
+		if d.file != nil || d.id.Kind == protocol.ObjectCandidate && otherBytes > 0 && otherBytes+d.size > maxDownloadedBytes {
+			return c.writeChunk(d, chunk)
+		}
+		d.chunks = make([][]byte, d.getChunkCount())
+	}
+	d.chunks[chunk.Index] = chunk.Data
+	return nil
+}
+
+// readContent returns a complete object other than a snapshot. It is nil, and so invalid, if its file is unreadable.
+func (d *download) readContent() []byte {
+	if d.file == nil {
+		return slices.Concat(d.chunks...)
+	}
+	content := make([]byte, d.size)
+	if count, _ := d.file.ReadAt(content, 0); count < d.size {
+		return nil
+	}
+	return content
 }
 
 func (c *Client) penalizePeer(d *download, id chain.ValidatorID) {

@@ -20,9 +20,9 @@ var (
 // consumeDownload verifies a complete object and installs it, or restarts its download.
 func (c *Client) consumeDownload(d *download) error {
 	var err error
-	switch content := slices.Concat(d.chunks...); {
+	switch {
 	case d.id.Kind == protocol.ObjectTransition:
-		err = c.installTransition(d.proof, content)
+		err = c.installTransition(d.proof, d.readContent())
 	case d.proof.Header.Height != d.id.Number:
 		err = errInvalidProof
 	case d.id.Kind == protocol.ObjectSnapshot:
@@ -36,7 +36,7 @@ func (c *Client) consumeDownload(d *download) error {
 			c.backfillFrom = firstSkipped
 		}
 	default:
-		err = c.installBlock(d.id, d.proof, content)
+		err = c.installBlock(d.id, d.proof, d.readContent())
 	}
 	switch {
 	case errors.Is(err, errInvalidProof):

@@ -37,17 +37,11 @@ func (c *Client) selectOffer() protocol.SnapshotOffer {
 // isResumable reports whether the chunks of d outlast the failure of all sources: a third of the stake has confirmed
 // its size, and some source may only be unreachable.
 func (c *Client) isResumable(d *download) bool {
-	return d.file != nil && d != c.fallback.download && d.size == d.sizeLimit && !d.isSingleSource && d.silent.Count() > 0
+	return d.id.Kind == protocol.ObjectSnapshot && d.file != nil && d != c.fallback.download && d.size == d.sizeLimit && !d.isSingleSource && d.silent.Count() > 0
 }
 
-// storeSnapshotChunk writes chunk to the file of d's attempt.
-func (c *Client) storeSnapshotChunk(d *download, chunk *protocol.Chunk) (err error) {
-	if d.file == nil {
-		if d.file, err = vfs.CreateScratchFile(c.config.Snapshots.fs); err != nil {
-			return err
-		}
-		c.scratchFiles = append(c.scratchFiles, d.file)
-	}
+// storeSnapshotChunk is writeChunk, and extends the deadlines of d.
+func (c *Client) storeSnapshotChunk(d *download, chunk *protocol.Chunk) error {
 	latest := c.config.GetTime().Add(maxChunkInterval)
 	if d.progressDeadline = d.progressDeadline.Add(maxMeanChunkInterval); d.id.Number >= c.commonOffer.Height || d.progressDeadline.After(latest) {
 		d.progressDeadline = latest
@@ -59,6 +53,17 @@ func (c *Client) storeSnapshotChunk(d *download, chunk *protocol.Chunk) (err err
 	}
 	if d == c.fallback.download {
 		c.fallback.deadline = c.fallback.deadline.Add(protocol.ChunkSize * time.Second / minSnapshotBytesPerSecond)
+	}
+	return c.writeChunk(d, chunk)
+}
+
+// writeChunk writes chunk to the file of d's attempt.
+func (c *Client) writeChunk(d *download, chunk *protocol.Chunk) (err error) {
+	if d.file == nil {
+		if d.file, err = vfs.CreateScratchFile(c.config.Snapshots.fs); err != nil {
+			return err
+		}
+		c.scratchFiles = append(c.scratchFiles, d.file)
 	}
 	_, err = d.file.WriteAt(chunk.Data, int64(chunk.Index)*protocol.ChunkSize)
 	return err
