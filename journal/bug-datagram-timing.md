@@ -28,6 +28,9 @@ For TCP that happens below TLS.
 **Cost.** The link's round trip grows by 200 ms, so a payment must be ready 0.1 to 0.5 s earlier (by calculation), and links with an RTT from 0.5 s on send shards. A one-CPU wallet pauses
 for 120 ms twice a slot. The benchmark's phones have their own sockets and no delay.
 
+**A second tester's lead** was that retransmissions still depended on that work. They did: the timer could run before the reader, so an acknowledgement that arrived in time but was read late
+caused a retransmission. In a simulation with every tenth one 70 ms late, a busy phone sent 96 datagrams and an idle one 86. A timer now waits until earlier UDP datagrams are processed, for two or three more system calls per event.
+
 **Left.** docs/protocol/phone-link.md lists what the delay does not cover. Only Linux was measured.
 
-**Tests.** `connection.TestLateHandlersShiftNoDatagram` and `timedio.TestBusyGoroutineDoesNotRunBeforeADeparture`.
+**Tests.** `connection.TestLateHandlersShiftNoDatagram`, `TestLateReadCausesNoRetransmission`, `timedio.TestWaitForArrivalsFollowsTheDeliveryOfEarlierDatagrams` and `timedio.TestBusyGoroutineDoesNotRunBeforeADeparture`.

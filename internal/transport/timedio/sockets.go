@@ -18,7 +18,15 @@ const controlBufferSize = 64
 type ReceiveFunc func(arrivalTime time.Time, from netip.AddrPort, data []byte)
 
 // UDPSocket is safe for concurrent use.
-type UDPSocket struct{ writer writer }
+type UDPSocket struct {
+	writer writer
+
+	// delivered is signalled after each read. Its mutex guards the other fields.
+	delivered *sync.Cond
+	// isDelivering is set from before a datagram is read until its receiver has returned.
+	isDelivering    bool
+	lastArrivalTime time.Time
+}
 
 // ListenUDP opens a socket on an ephemeral port, and calls receive on one goroutine.
 func ListenUDP(delay time.Duration, receive ReceiveFunc) (*UDPSocket, error) {
@@ -27,20 +35,42 @@ func ListenUDP(delay time.Duration, receive ReceiveFunc) (*UDPSocket, error) {
 		return nil, fmt.Errorf("open UDP socket: %w", err)
 	}
 	enableTimestamps(conn)
-	go func() {
-		buffer, control := make([]byte, udp.MaxDatagramSize), make([]byte, controlBufferSize)
-		for {
-			size, controlSize, _, from, err := conn.ReadMsgUDPAddrPort(buffer, control)
-			if errors.Is(err, net.ErrClosed) {
-				return
-			}
-			if err == nil && size > 0 {
-				from = netip.AddrPortFrom(from.Addr().Unmap(), from.Port())
-				receive(parseArrivalTime(control[:controlSize]), from, buffer[:size:size])
-			}
+	socket := &UDPSocket{writer: writer{conn: conn, delay: delay}, delivered: sync.NewCond(new(sync.Mutex))}
+	go socket.deliverDatagrams(conn, receive)
+	return socket, nil
+}
+
+func (s *UDPSocket) deliverDatagrams(conn *net.UDPConn, receive ReceiveFunc) {
+	buffer, control := make([]byte, udp.MaxDatagramSize), make([]byte, controlBufferSize)
+	var arrivalTime time.Time
+	for isOpen := true; isOpen; s.setDelivery(false, arrivalTime) {
+		s.setDelivery(waitForDatagram(conn), arrivalTime)
+		size, controlSize, _, from, err := conn.ReadMsgUDPAddrPort(buffer, control)
+		if isOpen = !errors.Is(err, net.ErrClosed); err != nil {
+			continue
 		}
-	}()
-	return &UDPSocket{writer{conn: conn, delay: delay}}, nil
+		if arrivalTime = parseArrivalTime(control[:controlSize]); size > 0 {
+			receive(arrivalTime, netip.AddrPortFrom(from.Addr().Unmap(), from.Port()), buffer[:size:size])
+		}
+	}
+}
+
+func (s *UDPSocket) setDelivery(isDelivering bool, lastArrivalTime time.Time) {
+	s.delivered.L.Lock()
+	defer s.delivered.L.Unlock()
+	s.isDelivering, s.lastArrivalTime = isDelivering, lastArrivalTime
+	s.delivered.Broadcast()
+}
+
+// WaitForArrivals returns once every datagram that arrived before the call has been passed to the ReceiveFunc, which
+// must not call it. Without timestamps it returns at once.
+func (s *UDPSocket) WaitForArrivals() {
+	callTime := time.Now()
+	s.delivered.L.Lock()
+	defer s.delivered.L.Unlock()
+	for s.lastArrivalTime.Before(callTime) && (s.isDelivering || hasDatagram(s.writer.conn.(*net.UDPConn))) {
+		s.delivered.Wait()
+	}
 }
 
 // SendAfter sends a copy of data one delay after eventTime. It does not block, and a failure is a lost datagram.

@@ -42,6 +42,23 @@ func parseArrivalTime(control []byte) time.Time {
 	return now
 }
 
+func peekDatagram(descriptor uintptr) (isReadable bool) {
+	_, _, err := unix.Recvfrom(int(descriptor), nil, unix.MSG_PEEK|unix.MSG_DONTWAIT)
+	return err == nil
+}
+
+// hasDatagram reports whether conn has an unread datagram.
+func hasDatagram(conn *net.UDPConn) (isReadable bool) {
+	_ = useDescriptor(conn, func(descriptor uintptr) { isReadable = peekDatagram(descriptor) })
+	return isReadable
+}
+
+// waitForDatagram returns true once conn has an unread datagram, or false if it is closed.
+func waitForDatagram(conn *net.UDPConn) bool {
+	raw, err := conn.SyscallConn()
+	return err == nil && raw.Read(peekDatagram) == nil
+}
+
 func readStream(conn *net.TCPConn, buffer []byte) (size int, arrivalTime time.Time, err error) {
 	raw, err := conn.SyscallConn()
 	if err != nil || len(buffer) == 0 {

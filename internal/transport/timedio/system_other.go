@@ -12,6 +12,10 @@ func enableTimestamps(syscall.Conn) {}
 
 func parseArrivalTime([]byte) time.Time { return time.Now() }
 
+func hasDatagram(*net.UDPConn) bool { return false }
+
+func waitForDatagram(*net.UDPConn) bool { return false }
+
 func readStream(conn *net.TCPConn, buffer []byte) (size int, arrivalTime time.Time, err error) {
 	size, err = conn.Read(buffer)
 	return size, time.Now(), err

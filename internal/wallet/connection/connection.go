@@ -167,6 +167,7 @@ func (c *Connection) recordSend(now time.Time, err error) {
 }
 
 func (c *Connection) handleTimer() {
+	c.waitForArrivals()
 	c.config.Network.handlers.acquire()
 	c.mutex.Lock()
 	var preparing *payloadPacket

@@ -36,6 +36,8 @@ type transport struct {
 	io.Closer
 	// send has the contract of Socket.Send. eventTime is that of the event that caused data.
 	send func(eventTime time.Time, to endpoint, data []byte)
+	// waitForArrivals, unless it is nil, is timedio.UDPSocket.WaitForArrivals.
+	waitForArrivals func()
 }
 
 // openTransport returns the transport of an application's Socket, which sends at once.
@@ -50,7 +52,7 @@ func (c *Connection) openTransport(listen ListenFunc) (*transport, error) {
 		} else {
 			socket.Send(to.address, data)
 		}
-	}}, nil
+	}, nil}, nil
 }
 
 func (c *Connection) openPrimary() (*transport, error) {
@@ -63,7 +65,7 @@ func (c *Connection) openPrimary() (*transport, error) {
 	}
 	return &transport{socket, func(eventTime time.Time, to endpoint, data []byte) {
 		socket.SendAfter(eventTime, to.address, data)
-	}}, nil
+	}, socket.WaitForArrivals}, nil
 }
 
 // openFallback returns nil if there is none.
@@ -78,5 +80,5 @@ func (c *Connection) openFallback() (*transport, error) {
 	client.BlockInterval = c.genesis.Parameters.BlockInterval
 	return &transport{client, func(eventTime time.Time, to endpoint, data []byte) {
 		client.SendAfter(eventTime, to.host, to.address, data)
-	}}, nil
+	}, nil}, nil
 }

@@ -31,6 +31,17 @@ func (c *Connection) getAdvanceTime(eventTime time.Time) time.Time {
 	return c.clampEventTime(gridtimer.Latest(eventTime, c.advancedAt))
 }
 
+// waitForArrivals precedes a timer's event, and runs without c.mutex. Otherwise an acknowledgement that the reader's
+// goroutine is late for would cause a retransmission.
+func (c *Connection) waitForArrivals() {
+	c.mutex.Lock()
+	socket := c.socket
+	c.mutex.Unlock()
+	if socket != nil && socket.waitForArrivals != nil {
+		socket.waitForArrivals()
+	}
+}
+
 // beginArrival returns the event time of a datagram. It first does what was due before the datagram arrived, in case
 // the timer's goroutine has not run yet.
 func (c *Connection) beginArrival(arrivalTime time.Time) time.Time {

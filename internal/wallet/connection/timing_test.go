@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,14 +16,22 @@ import (
 // startDelayedPhone returns a phone whose socket has the contract of timedio.UDPSocket. Its timer and its reads run
 // late by lateness, as they do while the wallet uses the only CPU.
 func (n *testNetwork) startDelayedPhone(lateness time.Duration) *testPhone {
+	return n.startPhoneWithLateness(lateness, lateness)
+}
+
+func (n *testNetwork) startPhoneWithLateness(timerLateness, readLateness time.Duration) *testPhone {
 	phone := n.newPhone(0, lossless)
 	phone.settings.Listen, phone.settings.TimingSeed = nil, [32]byte{1}
 	c, err := New(phone.settings, phone.wallet)
 	n.Require(err)
-	runLate := func(handle func()) { time.AfterFunc(gridtimer.ClampDelay(lateness), handle) }
+	var lastDelivery atomic.Pointer[chan struct{}]
 	phone.Connection, phone.socket = c, n.OpenSocket(lossless, func(from netip.AddrPort, data []byte) {
-		arrivalTime := time.Now()
-		runLate(func() { c.handleDatagram(arrivalTime, from, data) })
+		arrivalTime, delivered := time.Now(), make(chan struct{})
+		lastDelivery.Store(&delivered)
+		time.AfterFunc(gridtimer.ClampDelay(readLateness), func() {
+			c.handleDatagram(arrivalTime, from, data)
+			close(delivered)
+		})
 	})
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -36,8 +45,14 @@ func (n *testNetwork) startDelayedPhone(lateness time.Duration) *testPhone {
 			phone.socket.Send(to.address, data)
 			close(sent)
 		})
+	}, func() {
+		if delivered := lastDelivery.Load(); delivered != nil {
+			<-*delivered
+		}
 	}}
-	c.wakeAt, c.timer = time.Now(), time.AfterFunc(gridtimer.ClampDelay(0), func() { runLate(c.handleTimer) })
+	c.wakeAt, c.timer = time.Now(), time.AfterFunc(gridtimer.ClampDelay(0), func() {
+		time.AfterFunc(gridtimer.ClampDelay(timerLateness), c.handleTimer)
+	})
 	n.t.Cleanup(func() { _ = c.Close() })
 	return phone
 }
@@ -60,6 +75,33 @@ func TestLateHandlersShiftNoDatagram(t *testing.T) {
 		if usage := busy.GetStatus().Usage; usage.RepliesReceived < slotCount-1 || usage.LateFrames > 0 {
 			n.t.Errorf("usage is %+v, expected a reply in each of %d slots", usage, slotCount)
 		}
+	})
+}
+
+// Every tenth acknowledgement arrives 30 ms before its timeout, and the busy phone reads it after that.
+func TestLateReadCausesNoRetransmission(t *testing.T) {
+	runNetwork(t, 1, disableLoops, func(n *testNetwork) {
+		n.AdvanceToOffset(slotLength / 2)
+		idle, busy := n.startDelayedPhone(0), n.startPhoneWithLateness(0, 60*time.Millisecond)
+		for _, phone := range []*testPhone{idle, busy} {
+			ackCount := 0
+			n.Update(func() {
+				phone.socket.Impair = func(isUplink bool, size int) (time.Duration, bool) {
+					if !isUplink && size == ackSize {
+						if ackCount++; ackCount%10 == 0 {
+							return 70 * time.Millisecond, false
+						}
+					}
+					return 0, false
+				}
+			})
+		}
+		time.Sleep(40*slotLength + slotLength/5)
+		n.Update(func() {
+			if expected, actual := len(idle.socket.Sent), len(busy.socket.Sent); actual != expected {
+				n.t.Errorf("the busy phone sent %d datagrams, the idle one %d", actual, expected)
+			}
+		})
 	})
 }
 
