@@ -238,6 +238,9 @@ func (w *wallet) applyQueryAnswer(packet uint64, header certifiedHeader, answer 
 	} else if page != nil {
 		w.applyReceivedPage(packet, page)
 	}
+	if w.failure != nil {
+		return w.failure
+	}
 	if !w.applySentPage(packet, proven, isNew) {
 		w.startScan(proven)
 	}

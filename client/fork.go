@@ -20,6 +20,8 @@ type forkRecord struct {
 	Headers  []connection.HeaderID `json:"headers"` // oldest first
 	Sent     provenEnd             `json:"sent"`
 	Received provenEnd             `json:"received"`
+	// Read is the end of the received history at the last complete reading. The next reading must pass through it.
+	Read ledger.Checkpoint `json:"read,omitzero"`
 	// Contradiction is empty until a fork is found.
 	Contradiction string `json:"contradiction,omitempty"`
 }
@@ -37,13 +39,23 @@ func (p *provenEnd) advance(next provenEnd, page *ledger.Page) (isConsistent boo
 	if next.Height >= p.Height && end.Count < known.Count || next.Height <= p.Height && end.Count > known.Count {
 		return false
 	}
-	if page != nil && page.Start.Count <= known.Count && known.Count-page.Start.Count < uint64(len(page.Sent)) && page.Verify(end) {
-		end = (&ledger.Page{Start: page.Start, Sent: page.Sent[:known.Count-page.Start.Count]}).ComputeEnd()
-	}
+	contradictsPage := page != nil && len(page.Sent) > 0 && page.Verify(end) && !isConsistentWithPage(known, page)
 	if next.Height > p.Height {
 		*p = next
 	}
-	return end.Count != known.Count || end.Accumulator == known.Accumulator
+	return !contradictsPage && (end.Count != known.Count || end.Accumulator == known.Accumulator)
+}
+
+// isConsistentWithPage reports whether a verified page has position at its count, or does not reach that count.
+func isConsistentWithPage(position ledger.Checkpoint, page *ledger.Page) bool {
+	if position.Count < page.Start.Count || position.Count-page.Start.Count > uint64(len(page.Sent)+len(page.Received)) {
+		return true
+	}
+	count := int(position.Count - page.Start.Count)
+	prefix := ledger.Page{
+		Start: page.Start, Sent: page.Sent[:min(count, len(page.Sent))], Received: page.Received[:min(count, len(page.Received))],
+	}
+	return prefix.ComputeEnd().Accumulator == position.Accumulator
 }
 
 // loadForkRecord needs w.link.
@@ -103,13 +115,33 @@ func (w *wallet) countKnownReceived(height uint64) (count uint64) {
 		mayBeCode := func(incoming IncomingPayment) bool {
 			return incoming.Sender == code.Sender && (incoming.Sequence == nil || *incoming.Sequence == code.Sequence)
 		}
-		hasPaid := code.Status == StatusConfirmed && code.SaleID != "" && !code.AlreadyPaid && code.Sender != code.Recipient &&
-			code.Recipient == AccountFromIndex(w.book.Number)
-		if hasPaid && code.ProofHeight > 0 && code.ProofHeight <= height && !slices.ContainsFunc(w.incoming, mayBeCode) {
+		if w.hasPaidSale(code) && code.ProofHeight > 0 && code.ProofHeight <= height && !slices.ContainsFunc(w.incoming, mayBeCode) {
 			count++
 		}
 	}
 	return count
+}
+
+// hasPaidSale reports whether code has added an entry to the wallet's received history.
+func (w *wallet) hasPaidSale(code *carriedCode) bool {
+	return code.Status == StatusConfirmed && code.SaleID != "" && !code.AlreadyPaid && code.Sender != code.Recipient &&
+		code.Recipient == AccountFromIndex(w.book.Number)
+}
+
+// hasUnreadSale reports whether a carried sale was paid after the last reading of the received history.
+func (w *wallet) hasUnreadSale() bool {
+	return slices.ContainsFunc(w.carrier.codes, func(code *carriedCode) bool {
+		return w.hasPaidSale(code) && code.ProofHeight > w.account.IncomingHeight
+	})
+}
+
+// holdReading ends a reading of the received history, which had end at height. Other payments may have taken the
+// positions of reverted sales, so only their entries show that those are missing.
+func (w *wallet) holdReading(end ledger.Checkpoint, height uint64) {
+	if w.fork.Read = end; end.Count < w.countKnownReceived(height) {
+		_ = w.stageFork(fmt.Sprintf("the incoming payments at height %d lack a paid sale", height)) // Recorded in w.failure.
+	}
+	w.stage(forkKey, encodeRecord(w.fork))
 }
 
 // holdConfirmation is holdHistories for a verified confirmation.

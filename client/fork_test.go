@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -90,8 +91,8 @@ func TestUncertifiedHeaderIsNoFork(t *testing.T) {
 }
 
 // checkRevertedSale reverts a carried sale while its seller is closed, and returns an error unless the seller's next
-// balance shows the fork. With hasOtherPayment, the second chain pays the seller something else.
-func checkRevertedSale(n *testNetwork, hasOtherPayment bool) error {
+// balance shows the fork. The second chain pays the seller otherCount other payments.
+func checkRevertedSale(n *testNetwork, otherCount int) error {
 	seller, buyer := n.connectPhone(1, lossless), n.connectPhone(0, lossless)
 	sale, err := seller.NewSale(7)
 	n.Require(err)
@@ -102,8 +103,8 @@ func checkRevertedSale(n *testNetwork, hasOtherPayment bool) error {
 		return code.Status == StatusConfirmed
 	})
 	n.Require(errors.Join(seller.Close(), buyer.Close()))
-	if n.RollBackToGenesis(); hasOtherPayment {
-		n.connectPhone(2, lossless).pay("other", newOutput(1, 3))
+	if n.RollBackToGenesis(); otherCount > 0 {
+		n.connectPhone(2, lossless).pay("other", slices.Repeat([]Output{newOutput(1, 3)}, otherCount)...)
 	}
 	time.Sleep(20 * slotLength)
 	n.Require(seller.start().RequestBalance())
@@ -114,9 +115,31 @@ func checkRevertedSale(n *testNetwork, hasOtherPayment bool) error {
 }
 
 func TestSellerWithTooFewIncomingPaymentsReportsTheFork(t *testing.T) {
-	runNetwork(t, 1, useShortDelays, func(n *testNetwork) { n.Require(checkRevertedSale(n, false)) })
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) { n.Require(checkRevertedSale(n, 0)) })
 }
 
-func TestKnownIssueOfflineSellerMissesAFork(t *testing.T) {
-	runNetwork(t, 1, useShortDelays, func(n *testNetwork) { knownissue.ExpectFailure(n.t, checkRevertedSale(n, true)) })
+func TestOfflineSellerWithAnotherPaymentReportsTheFork(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) { n.Require(checkRevertedSale(n, 1)) })
+}
+
+func TestReadingOfALongerHistoryReportsTheFork(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		seller, buyer := n.connectPhone(1, lossless), n.connectPhone(0, lossless)
+		buyer.payAndConfirm("first", newOutput(1, 7))
+		n.Require(seller.RequestIncoming())
+		n.WaitUntil("the payment is listed", settleTimeout, func() bool { return len(seller.ListIncoming()) == 1 })
+		n.Require(errors.Join(seller.Close(), buyer.Close()))
+		n.RollBackToGenesis()
+		n.connectPhone(2, lossless).pay("other", newOutput(1, 3), newOutput(1, 4))
+		time.Sleep(20 * slotLength)
+		n.Require(seller.start().RequestIncoming())
+		n.WaitUntil("the seller reports the fork", settleTimeout, func() bool { return seller.GetHealth().IsForked })
+	})
+}
+
+// The wallet reads only the latest Config.HistoryLimit payments, and the sale could precede them.
+func TestKnownIssueForkBehindAFullHistoryIsMissed(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		knownissue.ExpectFailure(n.t, checkRevertedSale(n, DefaultHistoryLimit+1))
+	})
 }

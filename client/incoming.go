@@ -107,7 +107,7 @@ func (w *wallet) pruneIncoming() {
 // maxHeight.
 func (w *wallet) moveIncomingCursor(cursor pageCursor, maxHeight uint64) {
 	state := &w.queries
-	knownEnd := state.incomingCount - min(state.incomingCount, uint64(w.config.HistoryLimit))
+	knownEnd := state.incomingEnd.Count - min(state.incomingEnd.Count, uint64(w.config.HistoryLimit))
 	for _, entry := range slices.Backward(w.incoming) {
 		if entry.Index == knownEnd {
 			knownEnd++
@@ -117,13 +117,16 @@ func (w *wallet) moveIncomingCursor(cursor pageCursor, maxHeight uint64) {
 	retention := w.getRetention()
 	mayBeRetained := retention.Select != nil && maxHeight > retention.Height && cursor.end.Count > w.account.IncomingCount
 	if knownEnd >= cursor.end.Count && !mayBeRetained {
-		w.account.IncomingCount, w.account.IncomingHeight = state.incomingCount, state.incomingHeight
+		w.account.IncomingCount, w.account.IncomingHeight = state.incomingEnd.Count, state.incomingHeight
 		state.incomingFrom, state.incomingCursor, w.account.Balance.IncomingTime = 0, nil, state.incomingTime
 		if w.packets.last > 0 {
 			state.pollUntil = w.packets.last + pollPackets
 		}
 		w.stageAccount()
 		w.stage(clockKey, encodeRecord(w.clock))
+		if w.holdReading(state.incomingEnd, state.incomingHeight); w.failure != nil {
+			return
+		}
 	}
 	for _, code := range w.carrier.codes {
 		w.dateCarried(code)
@@ -135,6 +138,10 @@ func (w *wallet) applyReceivedPage(packet uint64, page *ledger.Page) {
 	if cursor := w.queries.incomingCursor; cursor == nil || len(page.Received) == 0 || !page.Verify(cursor.end) {
 		return
 	}
+	if !isConsistentWithPage(w.fork.Read, page) {
+		_ = w.stageFork("the incoming payments contradict those that were read earlier") // Recorded in w.failure.
+		return
+	}
 	header, _ := w.link.GetLatestHeader()
 	w.clock.addAnchor(clockAnchor{header.Height, header.Slot})
 	readBlockTime := w.account.Balance.Time
@@ -142,7 +149,7 @@ func (w *wallet) applyReceivedPage(packet uint64, page *ledger.Page) {
 		readBlockTime = w.config.Network.genesis.GetSlotStart(header.Slot)
 	}
 	for _, entry := range page.Received {
-		if entry.Index < w.account.IncomingCount && entry.Index+uint64(w.config.HistoryLimit) < w.queries.incomingCount {
+		if entry.Index < w.account.IncomingCount && entry.Index+uint64(w.config.HistoryLimit) < w.queries.incomingEnd.Count {
 			continue // A pruned payment does not return, so a caller may forget what it was used for.
 		}
 		incoming := IncomingPayment{Index: entry.Index, Amount: entry.Amount, Height: entry.Height}

@@ -25,9 +25,9 @@ const (
 type queryState struct {
 	// balanceFrom and incomingFrom are the first packets whose answers are recent enough. Zero means no request.
 	balanceFrom, incomingFrom uint64
-	// incomingCursor is set once a statement has fixed incomingCount.
+	// incomingCursor is set once a statement has fixed incomingEnd.
 	incomingCursor *pageCursor
-	incomingCount  uint64
+	incomingEnd    ledger.Checkpoint
 	incomingHeight uint64
 	incomingTime   time.Time
 	// pollUntil is the greatest incomingFrom of a poll.
@@ -113,7 +113,7 @@ func (w *wallet) requestQuery(includeIncoming bool) error {
 	}
 	// A pending request is not restarted, or frequent calls would keep it from completing.
 	w.queries.balanceFrom = cmp.Or(w.queries.balanceFrom, w.packets.last+1)
-	if includeIncoming {
+	if includeIncoming || !w.config.Offline && w.hasUnreadSale() { // A balance alone can hide a fork that undid the sale.
 		w.queries.incomingFrom = cmp.Or(w.queries.incomingFrom, w.packets.last+1)
 	}
 	if includeIncoming && w.config.Offline {
@@ -240,7 +240,7 @@ func (w *wallet) advanceQueries(packet uint64, statement *ledger.Statement, netw
 		state.balanceFrom = 0
 	}
 	if state.incomingFrom != 0 && packet >= state.incomingFrom && state.incomingCursor == nil {
-		state.incomingCount, state.incomingHeight, state.incomingTime = statement.Received.Count, statement.Height, networkTime
+		state.incomingEnd, state.incomingHeight, state.incomingTime = statement.Received, statement.Height, networkTime
 		w.moveIncomingCursor(pageCursor{end: statement.Received, packet: min(packet, w.packets.last)}, statement.Received.Height)
 	}
 }

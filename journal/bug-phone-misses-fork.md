@@ -23,7 +23,11 @@ A contradiction is stored, and stops the wallet with `ErrFork`. Cover goes on, b
 network has reached every held header. A seller that missed the heights kept a reverted carried sale. Its paid sales now count towards a lower bound of its received history.
 `collect` and `status ID` still stated outcomes after a fork, and now fail with it.
 
-**Left.** A phone that missed the contradicting heights sees nothing if its histories have meanwhile grown again, beyond the proof's page (`client.TestKnownIssueOfflineSellerMissesAFork`). A header
+**A history that has grown again.** One other payment hid a reverted one, since only counts were compared. Each reading of the incoming payments must now pass through the end of the previous one, and
+leave room for every paid sale. The first balance after a carried sale includes such a reading, which takes two more slots
+(`TestOfflineSellerWithAnotherPaymentReportsTheFork`, `TestReadingOfALongerHistoryReportsTheFork`).
+
+**Left.** A reading ends after `HistoryLimit` payments, and a sale could precede those (`client.TestKnownIssueForkBehindAFullHistoryIsMissed`). Excluding that needs the whole history, or a proven lower bound of the sale's height. A header
 cannot be linked to an earlier one, and a carried code's proof does not show its block. Asking the entry for the held header would tell it when the phone paid.
 
 **Test.** `client.TestForkIsReportedAndNothingMoreIsConfirmed`, with six schedules. `TestUncertifiedHeaderIsNoFork` shows that an entry cannot fake one.
