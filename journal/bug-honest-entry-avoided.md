@@ -17,9 +17,13 @@ In 64 Poisson runs with four patterns of outages, 9 phones avoided their entry a
 
 | case | why | test |
 |---|---|---|
-| A Poisson phone that is offline half of the time loses most probes. | An entry can imitate a short outage when it sees a probe's pair, so those losses must count. | `connection.TestKnownIssueFrequentOutagesMoveAPoissonPhoneOffItsEntry` |
+| A Poisson phone that is offline half of the time loses most probes. | An entry can imitate a short outage when it sees a probe's pair. See the attempt below. | `connection.TestKnownIssueFrequentOutagesMoveAPoissonPhoneOffItsEntry` |
 | Most of a layer drops packets. | The phone sees the same as behind a faulty entry. | `connection.TestKnownIssueMostOfALayerMovesAPhoneOffItsEntry` |
-| A minority excludes an honest validator with the help of a failed path, a flood or delayed blocks. | Not attempted. | `inprocess.TestKnownIssueMinorityAndOneFailedPathExcludeAnHonestEntry` |
+| A minority excludes an honest validator with the help of a failed path, a flood or delayed blocks. | Not attempted. A higher threshold only needs more failed paths, and would keep a mix that a third cannot reach. | `inprocess.TestKnownIssueMinorityAndOneFailedPathExcludeAnHonestEntry` |
 | A member that is readmitted with its first descriptor has no mix key for two rotations. | Not attempted. | `mixkey.TestKnownIssueReadmittedMemberHasNoMixKey` |
+
+**An attempt for the first row.** A probe whose pair was unacknowledged counted only if one of three random validators answered a status request, which an entry cannot prevent. Of 24 runs of 1,000 slots with four patterns
+of outages, 18 left their entry before, 8 with that rule, and 5 once the entry also retransmitted single replies for 15 s. Acknowledged probes still lost their replies in an outage, which the phone does not notice.
+The rule added traffic to other validators and left the bug, so it was dropped.
 
 **Test.** The cases `frequent outages of 8 s` and `every fifth beacon is lost` of `connection.TestPhoneDoesNotAvoidAnHonestEntry` fail without the fixes.
