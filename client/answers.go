@@ -224,8 +224,14 @@ func (w *wallet) applyPage(packet uint64, page *ledger.Page) {
 // applyQueryAnswer verifies an answer that has a statement and applies it. packet is 0 for a code.
 func (w *wallet) applyQueryAnswer(packet uint64, header certifiedHeader, answer *ledger.Answer) error {
 	statement := answer.Statement
-	if !statement.Verify(header.proof.Header.AccountRoot) || w.isNumberKnown() && statement.Number != w.book.Number {
+	isOtherAccount := w.isNumberKnown() && statement.Number != w.book.Number
+	if !statement.Verify(header.proof.Header.AccountRoot) || isOtherAccount && w.book.Synchronized {
 		return errWrongRoot
+	}
+	if isOtherAccount { // The statement was opened with the wallet's key, so it is that key's account.
+		w.failure = fmt.Errorf("%w: it names %s, and the key belongs to %s",
+			ErrWrongAccount, AccountFromIndex(w.book.Number), AccountFromIndex(statement.Number))
+		return w.failure
 	}
 	if err := w.holdHistories(header, &statement.Sent, &statement.Received, answer.Page); err != nil {
 		return err

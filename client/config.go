@@ -61,7 +61,7 @@ type Config struct {
 	// Zero selects DefaultHistoryLimit.
 	HistoryLimit int
 	// KeepRepeatablePayments keeps, beyond HistoryLimit, every payment for RepeatWindow after its outcome, and the latest
-	// HistoryLimit lists with all their payments. It is off because the Store then grows with the rate of payments. Turn
+	// HistoryLimit lists with all their payments, and the accounts of older lists (CountPrunedRecipients). It is off because the Store then grows with the rate of payments. Turn
 	// it on if the caller checks new orders against ListRetainedPayments (journal/bug-pruned-history.md).
 	KeepRepeatablePayments bool
 	// KeepSaleCodes exempts the codes of CarryForSale from HistoryLimit, so that a stored sale never loses the record

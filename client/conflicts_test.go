@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -188,5 +189,54 @@ func TestCopyWithoutACollisionDoesNotPayAKeyWithAnEditedList(t *testing.T) {
 		phone.pay("week", buildList(4, 5)...)
 		phone.waitForStatus("week", StatusHeld, recoveryTimeout)
 		phone.n.ExpectSpent(0, 15)
+	})
+}
+
+// Each copy is restored from the phrase, and its user enters the same edited list and resolves it.
+func TestResolvedListSkipsTheRowsThatItsKeyHasPaid(t *testing.T) {
+	original := buildList(200, 5)
+	for name, edited := range map[string][]Output{
+		"replaced": slices.Concat(original[:2], []Output{newOutput(2, 5)}, original[3:]),
+		"inserted": slices.Concat(original[:2], []Output{newOutput(2, 1<<8)}, original[2:]),
+		"repeated": slices.Concat(original[100:], original[:101]),
+	} {
+		t.Run(name, func(t *testing.T) {
+			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+				phone := n.connectPhone(0, lossless)
+				phone.payAndConfirm("week", original...)
+				for range 2 {
+					n.Require(phone.Close())
+					phone = n.restoreFromPhrase(0).readHistory()
+					_, err := phone.Pay(Order{Key: "week", Outputs: edited, HasRandomKey: true})
+					n.Require(err)
+					phone.payHeldAgain("week")
+					phone.waitForStatus("week", StatusConfirmed, recoveryTimeout)
+					n.ExpectSpent(0, 1000+map[string]uint64{"replaced": 5, "inserted": 1 << 8, "repeated": 5}[name])
+				}
+			})
+		})
+	}
+}
+
+// repeatSaleAfterAnEqualPurchase has version 0.3.0 pay a sale, and a new key pay an equal one and then send the first.
+// It returns an error if that is paid again.
+func (n *testNetwork) repeatSaleAfterAnEqualPurchase(saleID string) error {
+	time.Sleep(2 * slotLength)
+	n.execute(n.signSaleAsVersion3(saleID))
+	phone, purchaseID := n.replaceKey().readHistory(), generateSaleID()
+	for _, id := range []string{purchaseID, saleID} {
+		_, err := phone.SignCode(Order{Key: id, Outputs: []Output{newOutput(1, 5)}}, id)
+		n.Require(err)
+		if phone.sendDirectly(id); id == purchaseID {
+			phone.payHeldAgain(id)
+			phone.waitForStatus(id, StatusConfirmed, recoveryTimeout)
+		}
+	}
+	return n.checkSpent(10, 15)
+}
+
+func TestRequestOfVersion3IsHeldAfterAKeyReplacementAndAnEqualPurchase(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		n.Require(n.repeatSaleAfterAnEqualPurchase(strings.Repeat("aa", saleIDSize)))
 	})
 }

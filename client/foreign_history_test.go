@@ -222,7 +222,8 @@ func TestSaleThatAReplacedKeyMayHavePaidIsHeld(t *testing.T) {
 		}
 		phone.requestCancel("aa")
 		phone.payHeldAgain("bb")
-		if time.Sleep(settleTimeout); signSale(phone, "cc") == "" || !phone.hasStatus("aa", StatusHeld) {
+		time.Sleep(settleTimeout)
+		if phone.signCode("third", newOutput(1, 5), generateSaleID()) == "" || !phone.hasStatus("aa", StatusHeld) {
 			n.t.Errorf("the payments are %+v, expected the first held and a code for the third", phone.ListPayments())
 		}
 	})

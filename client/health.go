@@ -12,7 +12,7 @@ import (
 const rowsPerPacket = 80
 
 // entriesPerPage is the number of single payments in a page of the sent history.
-const entriesPerPage = 8
+const entriesPerPage = 7
 
 // GetHealth returns the state of the connection and the queue.
 func (c *Client) GetHealth() Health {

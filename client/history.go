@@ -24,8 +24,10 @@ type paymentHistory struct {
 	final       []*orderbook.Order          // by time of the outcome
 	usedKeys    map[string]prunedOutcome    // by record key
 	prunedLists map[string]time.Time        // by record key
-	nextNumber  uint64
-	finalCount  uint64 // the highest Order.FinalNumber
+	// prunedRecipients holds the creation time of the first pruned list that may have paid each account.
+	prunedRecipients map[prunedRecipient]time.Time
+	nextNumber       uint64
+	finalCount       uint64 // the highest Order.FinalNumber
 	// maxPrunedNumber is the highest number of a payment that has left the history, or 0.
 	maxPrunedNumber uint64
 }
@@ -113,6 +115,8 @@ func (h *paymentHistory) sortFinal() {
 	})
 }
 
+func isList(order *orderbook.Order) bool { return order.List != nil || len(order.Rows) > 1 }
+
 func getListKey(order *orderbook.Order) string {
 	if order.List != nil {
 		return order.List.Key
@@ -132,12 +136,12 @@ func (w *wallet) buildRetentionFilter() func(*orderbook.Order) bool {
 		isRetained[getListKey(order)] = true
 	}
 	for _, order := range slices.Backward(w.history.final) {
-		key, isList := getListKey(order), order.List != nil || len(order.Rows) > 1
-		if isList && !isRetained[key] {
+		key := getListKey(order)
+		if isList(order) && !isRetained[key] {
 			listCount++
 		}
 		age := min(provenTime.Sub(order.FinalAt), phoneTime.Sub(order.FinalPhoneTime).Abs())
-		if age < RepeatWindow || isList && listCount <= w.config.HistoryLimit {
+		if age < RepeatWindow || isList(order) && listCount <= w.config.HistoryLimit {
 			isRetained[key] = true
 		}
 	}
@@ -173,10 +177,6 @@ func (w *wallet) pruneHistory() {
 func (w *wallet) pruneOrder(order *orderbook.Order) {
 	history, usedKey, rows := &w.history, w.formatUsedKey(order.Key), order.ListOutputs(0, len(order.Rows))
 	outcome := prunedOutcome{Digest: w.computeOrderDigest(order.Key, order.PayoutID, rows)}
-	mayBePaid := func(row orderbook.Row) bool {
-		return row.Status == orderbook.StatusConfirmed || row.Status == orderbook.StatusDismissed ||
-			row.Outcome == ledger.OutcomeAlreadyPaid || row.Outcome == ledger.OutcomePaidOtherAmount
-	}
 	if !slices.ContainsFunc(order.Rows, mayBePaid) {
 		outcome.Status = StatusRejected
 	} else if !slices.ContainsFunc(order.Rows, func(row orderbook.Row) bool { return row.Status != orderbook.StatusConfirmed }) {
@@ -186,6 +186,7 @@ func (w *wallet) pruneOrder(order *orderbook.Order) {
 	w.stage(usedKey, encodeRecord(usedKeyRecord{order.Number, order.ListFingerprints(), outcome}))
 	history.usedKeys[usedKey], history.maxPrunedNumber = outcome, max(history.maxPrunedNumber, order.Number)
 	delete(history.byKey, order.Key)
+	w.stagePrunedRecipients(order)
 	if isPaidList(order) {
 		listKey := w.formatListKey(rows)
 		w.stage(listKey, encodeRecord(order.CreatedAt))

@@ -34,6 +34,19 @@ func TestKnownIssueKeyPaysAnotherRecipientAfterAKeyReplacement(t *testing.T) {
 	})
 }
 
+func TestKnownIssueRequestThatVersion3PaidIsPaidAgainAfterAnEqualPurchase(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		knownissue.ExpectFailure(n.t, n.repeatSaleAfterAnEqualPurchase(generateSaleID()))
+	})
+}
+
+func TestKnownIssueCopyPaysAListsKeyToAnotherAccount(t *testing.T) {
+	runWithOlderCopy(t, func(phone *testPhone) { phone.payAndConfirm("invoice", buildList(2, 50)...) }, func(phone *testPhone) {
+		phone.pay("invoice", newOutput(2, 100))
+		knownissue.ExpectFailure(phone.n.t, phone.n.checkSpent(100, 200))
+	})
+}
+
 func TestKnownIssueUnlockedWalletDisclosesPrunedPayments(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone := n.newPhone(0, lossless)
@@ -43,30 +56,6 @@ func TestKnownIssueUnlockedWalletDisclosesPrunedPayments(t *testing.T) {
 		var violation error
 		if phone.restore(new(MemoryStore)).readHistory().HasOtherPayment(newOutput(2, 100)) {
 			violation = errors.New("the wallet's credentials recover a payment that has left its history")
-		}
-		knownissue.ExpectFailure(n.t, violation)
-	})
-}
-
-// The credentials are those that FinishEnrolment stores for a grant of account 1 to the key of account 0.
-func TestKnownIssueGrantWithAWrongAccountGivesNoError(t *testing.T) {
-	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-		openWithAccount := func(account uint32) *testPhone {
-			phone := n.newPhone(0, lossless)
-			credentials := &phone.config.Credentials
-			credentials.Account, credentials.Restored, credentials.IsSeedGenerated = account, true, true
-			return phone.start()
-		}
-		control, phone := openWithAccount(0), openWithAccount(1)
-		time.Sleep(recoveryTimeout)
-		order := Order{Key: "purchase", Outputs: []Output{newOutput(2, 5)}}
-		_, err := control.SignCode(order, "")
-		n.Require(err)
-		var violation error
-		if _, err := phone.SignCode(order, ""); errors.Is(err, ErrNotSynchronized) {
-			violation = fmt.Errorf("after %s SignCode returns %q, expected an error about the account", recoveryTimeout, err.Error())
-		} else if err == nil {
-			n.t.Fatal("SignCode succeeds with the key of another account")
 		}
 		knownissue.ExpectFailure(n.t, violation)
 	})

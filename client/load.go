@@ -118,6 +118,11 @@ func (l *loader) loadRecord(key string, data []byte) error {
 		err := decodeRecord(key, data, &createdAt)
 		l.history.prunedLists[key] = createdAt
 		return err
+	case strings.HasPrefix(key, recipientsPrefix):
+		var record recipientsRecord
+		err := decodeRecord(key, data, &record)
+		l.history.addPrunedRecipients(record)
+		return err
 	case strings.HasPrefix(key, usedKeyPrefix):
 		var used usedKeyRecord
 		err := decodeRecord(key, data, &used)

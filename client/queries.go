@@ -129,9 +129,10 @@ func (w *wallet) newQuery(kind ledger.QueryKind, end ledger.Checkpoint) *ledger.
 	return &ledger.Query{Kind: kind, Account: w.book.Number, End: end, HasViewKey: w.isViewKeyCurrent}
 }
 
-// newBalanceQuery returns the query for a statement.
+// newBalanceQuery returns the query for a statement. The first names only the key, since no exit would answer one
+// that names another key's account.
 func (w *wallet) newBalanceQuery() *ledger.Query {
-	if !w.isNumberKnown() {
+	if !w.book.Synchronized {
 		return w.newQuery(ledger.QueryFind, ledger.Checkpoint{})
 	}
 	return w.newQuery(ledger.QueryBalance, ledger.Checkpoint{})

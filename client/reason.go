@@ -32,6 +32,9 @@ const (
 	ReasonAlreadyPaid Reason = "already_paid"
 	// ReasonAlreadyRejected means that an earlier transaction for the same order was rejected.
 	ReasonAlreadyRejected Reason = "already_rejected"
+	// ReasonOrderConflict means that an earlier transaction paid the same order with another amount or recipient. Only a
+	// carrier sees it: the payer's row is StatusHeld.
+	ReasonOrderConflict Reason = "order_conflict"
 	// ReasonCodeVoid means that the payer cancelled a carried code, or used its sequence number for another payment.
 	// A code is also void once another copy of the payer's wallet has made a payment that conflicts with it.
 	ReasonCodeVoid Reason = "code_void"
@@ -53,6 +56,7 @@ var outcomesByReason = map[Reason]ledger.Outcome{
 	ReasonNeedsPayout:         ledger.OutcomeNeedsPayout,
 	ReasonAlreadyPaid:         ledger.OutcomePaidBefore,
 	ReasonAlreadyRejected:     ledger.OutcomeRejectedBefore,
+	ReasonOrderConflict:       ledger.OutcomeOrderConflict,
 }
 
 // ListReasons returns every Reason, sorted.
@@ -83,7 +87,7 @@ func convertOutcome(outcome ledger.Outcome) (Status, Reason) {
 		return StatusConfirmed, ""
 	case ledger.OutcomeCancelled:
 		return StatusCancelled, ""
-	case ledger.OutcomeStaleCheck, ledger.OutcomeOrderConflict:
+	case ledger.OutcomeStaleCheck:
 		return StatusRejected, ReasonCodeVoid
 	case ledger.OutcomeListNeedsPayout:
 		return StatusRejected, ReasonNeedsPayout

@@ -30,6 +30,7 @@ const (
 	receiptPrefix     = "receipt/"      // + transaction id
 	usedKeyPrefix     = "used/"         // + hash of an idempotency key
 	foreignPrefix     = "foreign/"      // + index in the sent history
+	recipientsPrefix  = "recipients/"   // + payment number
 	listPrefix        = "list/"         // + hash of a list's rows
 )
 

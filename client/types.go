@@ -39,6 +39,8 @@ var (
 	// ErrNotSynchronized reports a call that needs a proof of the account first, as in a newly enrolled or
 	// restored wallet.
 	ErrNotSynchronized = errors.New("client: the wallet must check its balance once, by signal or by a balance code")
+	// ErrWrongAccount reports a proof that the wallet's key is not that of the account in its grant. The wallet stops.
+	ErrWrongAccount = errors.New("client: the grant has a wrong account; restore the wallet from its phrase, with a new grant")
 	// ErrInvalidAccount reports text that is not an account number, or is mistyped.
 	ErrInvalidAccount = errors.New("client: invalid account")
 	// ErrInvalidCode reports a code that is damaged, incomplete or of another kind.

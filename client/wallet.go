@@ -31,7 +31,7 @@ type wallet struct {
 	staged       stagedRequest
 
 	mutex   queueMutex
-	failure error // ErrClosed, ErrStorage or ErrFork
+	failure error // ErrClosed, ErrStorage, ErrFork or ErrWrongAccount
 	fork    forkRecord
 	book    *orderbook.Book
 	account accountState

@@ -16,6 +16,9 @@ sales can share, so a buyer could have made one payment confirm both. The tag of
 **Cost.** Up to five signature checks for a submission that has not executed. Whoever holds an executed code can count the account's
 transactions for 16 of its blocks, even after a key replacement.
 
+**Still open.** A code that no key of the account has signed gets no outcome (`TestKnownIssueCodeOfAnotherKeyGetsNoOutcome`). Anybody can make one, for any account and sequence number, so a
+proof that its number is closed would let anybody count any account's payments. An answer without a proof would let an exit make a seller refuse a valid code.
+
 **Tests.** `state.TestOnlyAnExecutedTransactionOfAReplacedKeyIsAnswered`, `client.TestInvalidCodeDoesNotBlockTheOldOutcomeOfALaterOne`.
 
 **Open.** `TestKnownIssueOldCodeOfAReplacedKeyGetsNoAnswer`. The state could keep each account's sent checkpoint at its key replacement, and the exit could search from there. That was designed and not built:

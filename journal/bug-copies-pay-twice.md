@@ -29,4 +29,7 @@ the latest list start are now exempt from each other, and a released list starts
 Order records double for single payments, and take 9 B in place of 1 B per row of a list outside a payout. They are on disk, and a validator's memory per account is unchanged. A list
 is refused and signed again, about four slots later, if its own wallet pays one of its accounts meanwhile. Releasing a started list takes two more slots.
 
+**Still open.** A single payment has no known count, and a list has no order ID. So a single payment conflicts with a list under its key only at one of that list's accounts
+(`TestKnownIssueCopyPaysAListsKeyToAnotherAccount`). Comparing the 24-bit tag alone would hold one in 44,000 payments of an account with 384 such records.
+
 **Tests.** client/conflicts_test.go, internal/ledger/state/conflicts_test.go, `TestRequestIsPaidOnceThroughAnotherCarrier`.

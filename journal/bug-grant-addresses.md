@@ -22,4 +22,6 @@ authority can certify one key and expiry per person, which the entry then sees. 
 
 **Tests.** `client.TestGrantDoesNotAffectDestinations` fails in all three cases without the fix. `TestOnlyCertifiedRostersAreImported` covers the replacement.
 
-**Still open.** A grant has a wrong account number. The wallet never synchronizes, and no error names the cause (`TestKnownIssueGrantWithAWrongAccountGivesNoError`).
+**A wrong account number** in a grant left the wallet unsynchronized, without an error: no exit answers a query for another key's account. The first query now names only the key, as that
+of a restored wallet does, and a proof of another account stops the wallet with `ErrWrongAccount`. It costs the exit one pass over the accounts per batch with such a query.
+Test: `TestGrantWithAWrongAccountGivesAnError`.

@@ -24,6 +24,13 @@ These were judged by reasoning, and not built.
 | A proof before the first order of every session | Two slots after each restart, and no code without signal. So a copied store that does not collide can still pay a key at another amount |
 | Hold every key after a key replacement | No key could ever be paid without the user. So a key that is reused for another recipient is paid |
 
-Those cases, and the collision of 24-bit tags, are in `client/known_payer_issues_test.go`.
+[Order IDs](bug-copies-pay-twice.md) have since ended all but the last, and the collision of 24-bit tags. A sale is now held for the row of any entry that names no sale and is not proven to be
+of the wallet's key: always if 0.3.0 made the request, and otherwise until the user has once paid that row.
+
+**Still open.** After that decision, a new request that 0.3.0 paid under a replaced key is paid again (`TestKnownIssueRequestThatVersion3PaidIsPaidAgainAfterAnEqualPurchase`). Its tag needs the
+old key, so it looks like any equal purchase, and holding it would hold that purchase every day for ever.
+
+**Still open.** `TestKnownIssueKeyPaysAnotherRecipientAfterAKeyReplacement` has no fix. A wallet with a new key has no secret of the old one, so a validator can compute whatever it can: a test
+for "this ID was used" would let validators test guesses of IDs. Without one, a used ID and a new one give the wallet the same input.
 
 A payment without an ID first waited for only 32 entries, and its code for none. A language-model tester paid both twice. They now wait for the last hour's blocks.

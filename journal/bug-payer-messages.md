@@ -23,4 +23,5 @@
 
 **Tests.** `TestCommandWithoutAReplyIsNotReportedAsFailed`, `TestPaymentIsUnconfirmedDirectlyAfterASuspensionOrARestart`, `walletweb/payment_test.go`, and `TestEndToEndBackShowsNoErrorAboveAPaidPayment` in Chromium.
 
-**Still open.** `collect` takes a second phone's code for a request that the buyer paid directly. It prints both "has moved its money" and "moved no money"; the request is paid once (`TestKnownIssueCollectReportsBothMovedAndUnmovedMoney`).
+**A second phone's code** for a request that the buyer had paid directly was said both to have moved its money and to have moved none. One text served a code that had paid and a repeat
+of its order. The repeat now has its own (`TestRepeatedCodeIsNotSaidToHaveMovedMoney`), and so has a code for another amount of a paid request.

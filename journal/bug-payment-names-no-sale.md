@@ -11,11 +11,11 @@ so no rule in the wallet could tell.
 sale alone, whatever the clocks, and a buyer's second one is listed. The ID has a checksum, so other keys keep their secret tags, and a sale from before
 the upgrade keeps the tag that older copies gave it. The seller still accepts the payment, since 24 bits are no proof.
 
-**Open.** A payment that names no sale of this copy may be typed, from an older wallet, or for a sale of another phone. The seller can accept it, and is told
-so. Marking an account's sale tags with `m` keyed bits was worked out and not built: a typed payment is then refused with probability 2^-m, and two sales
-collide with 2^(m-24). At `m` = 10 a shop's tags repeat after about 130 sales, so the ledger would show which of its payments are typed, and thus
-sent by the payer's own phone. It needs longer tags. Refusing all such payments would leave typed payments without a sale.
+**Second fix.** A second phone still accepted a payment for a sale that only the first one knew, since it looked like a typed one. The entry now has a 7-byte [order ID](bug-copies-pay-twice.md)
+in place of the tag. In a sale's, 16 bits are a MAC under the seller's key, so every copy of the seller's wallet sees that the payment names a sale, and lists it for no other. With 24-bit
+tags that had been rejected: a shop's tags would have repeated after about 130 sales, and shown which payments are typed. With 40 random bits that takes a million.
+A typed payment still names no sale, and the seller is told so. One in 65,536 passes for a sale's, and is then listed only among the incoming payments.
 
 **Cost.** Whoever has the request and the ledger finds the payment exactly.
 
-**Tests.** internal/wallet/sale_tag_test.go; `TestKnownIssueSecondPhoneAcceptsThePaymentOfTheFirstOnesSale`.
+**Tests.** internal/wallet/sale_tag_test.go.

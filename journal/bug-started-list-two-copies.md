@@ -12,8 +12,5 @@
 
 **Tests.** `TestSignedPartsOfAnotherCopyDoNotPayRowsThatTheUserResolved`.
 
-**Tried, and what remains.**
-
-A known count in every part needs a ledger rule ([format 4](format-4.md) has the design). Without it, nothing is skipped while over 256 entries are unread, and a copy that reconnects within two slots of the release is not stopped. A list still misses another copy's single payment after its check.
-
-**Still open.** `resolve pay` releases rows of another copy's unfinished list while over 256 transactions are unread. That copy pays them again when it reconnects (`TestKnownIssueResolvingWithALongUnreadHistoryDoesNotStopAnotherCopysList`).
+**Second fix.** Nothing was skipped while over 256 entries were unread, and a copy that reconnected within two slots of the release was not stopped. The ledger now
+[checks every part](bug-copies-pay-twice.md). The skip remains for the parts that 0.3.0 has signed, and for lists without `HasRandomKey`.

@@ -12,9 +12,10 @@ Each `bug-*.md` has the reasons. docs/performance.md has the alternating runs of
 
 ## Ledger
 
-- Disk: 4 kB for each account with 32 or more payments (250 MB at 60,000), in `data/scratch-N.tmp`, and up to two more snapshots while peers download them. One write per 32 payments, one read per about 50.
+- Disk: 6.4 kB for each account with 16 or more payments (380 MB at 60,000), in `data/scratch-N.tmp`, and up to two more snapshots while peers download them. One write per 16 payments, one read per about 15 (calculated).
 - The upgrade to format 4 halts the chain until the operators approve it, and needs new wallets.
-- A page holds about 35 incoming payments in place of 45.
+- A single payment takes about 47 B of a block in place of 40 B, and 16 B of order records in place of 8 B. A row of a list outside a payout takes 9 B of records in place of 1 B.
+- A page holds about 27 incoming payments in place of 45 (calculated).
 - Office transactions, freezes included, wait one block when the stake replaces the roles. An expiring proposal is rejected one block later.
 
 ## Office
@@ -32,9 +33,11 @@ Each `bug-*.md` has the reasons. docs/performance.md has the alternating runs of
 
 ## Paying
 
-- A restored wallet reads about 8 payments, or 80 rows of a list, per two slots. An ID waits for that (within 24 slots for 61 transactions; 4 before), and is held at once beyond 256 unread transactions. A payment without an ID waits only for those of the last hour.
+- A restored wallet reads about 7 payments, or 80 rows of a list, per two slots. An ID waits for that (within 24 slots for 61 transactions; 4 before), and is held at once beyond 256 unread transactions. A payment without an ID waits only for those of the last hour.
+- A packet holds 25 merged single payments in place of 41. A list waits about four slots if its own wallet pays one of its accounts meanwhile, and a released one two more.
+- After any restore, the first purchase with the shop and amount of one that 0.3.0 made can be held.
 - After a key replacement every ID for an old recipient is held, for good. With transactions of format 1, every ID on a restored wallet is.
-- The wallet stores the rows of all other copies' transactions, one hour of payments and 50 lists; a seized unlocked wallet discloses them.
+- The wallet stores the rows of all other copies' transactions, one hour of payments, 50 lists and the accounts of all older ones; a seized unlocked wallet discloses them.
 
 ## Selling
 

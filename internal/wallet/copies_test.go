@@ -26,7 +26,7 @@ func TestOlderCopyHoldsAListWithAnotherKey(t *testing.T) {
 				config := n.GetPhoneConfig(0)
 				lost := openSession(t, config, false)
 				// This code leaves sequence number 0 unused.
-				must(lost.Pay(Order{Key: "code", Outputs: []ledger.Output{{Recipient: 1, Amount: 1}}, IsCarried: true}))
+				must(lost.Pay(Order{Key: "code", Outputs: []ledger.Output{{Recipient: 3, Amount: 1}}, IsCarried: true}))
 				if status := payList(lost, "random-1"); status != client.StatusConfirmed {
 					t.Fatalf("the only copy's list is %s, expected it confirmed", status)
 				}

@@ -36,27 +36,14 @@ func buildRowSet(outputs []ledger.Output) map[ledger.Output]bool {
 	return isRow
 }
 
-// buildRowFilter returns whether a row of payments[index] concerns order. A purchase does not concern a new list: a
-// single payment of another amount, if it follows no list with its account, or if order has a payout.
-func buildRowFilter(order Order, payments []client.Payment) func(index int, output ledger.Output) bool {
+// buildRowFilter returns whether a row of payment concerns order. A single payment of another amount does not concern
+// a new list under a payout, whose rows the office has approved and pays for.
+func buildRowFilter(order Order) func(payment *client.Payment, output ledger.Output) bool {
 	isRecipient, isRow := buildRecipientSet(order.Outputs), buildRowSet(order.Outputs)
-	mayBePurchase := func(payment client.Payment) bool {
-		return order.Corrects == "" && len(payment.Rows) == 1 && payment.List == nil && !isUnlinkedAmendment(payment)
-	}
-	firstListIndexes, hasPayout := make(map[uint32]int), order.hasPayout()
-	for index, payment := range slices.Backward(payments) {
-		if mayBePurchase(payment) {
-			continue
-		}
-		for _, output := range listOutputs(payment.Rows) {
-			if isRecipient[output.Recipient] {
-				firstListIndexes[output.Recipient] = index
-			}
-		}
-	}
-	return func(index int, output ledger.Output) bool {
-		firstIndex, isListed := firstListIndexes[output.Recipient]
-		return isRow[output] || isListed && index >= firstIndex && (!hasPayout || !mayBePurchase(payments[index]))
+	isNewPayout := order.Corrects == "" && order.hasPayout()
+	return func(payment *client.Payment, output ledger.Output) bool {
+		isSingle := len(payment.Rows) == 1 && payment.List == nil && !isUnlinkedAmendment(*payment)
+		return isRow[output] || isRecipient[output.Recipient] && (!isNewPayout || !isSingle)
 	}
 }
 
@@ -116,7 +103,7 @@ func buildExemptionFilter(order Order, list *paymentList, payments []client.Paym
 func classifyRows(order Order, payments []client.Payment) (rows rowClasses) {
 	isPaid, settledCounts, newestIndex := make(map[uint32]bool), make(map[ledger.Output]int), -1
 	list, listKeys, payoutID := findList(order.Corrects, payments), mapListKeys(payments), order.convert().PayoutID
-	isComparable, isExempt := buildRowFilter(order, payments), buildExemptionFilter(order, list, payments)
+	isComparable, isExempt := buildRowFilter(order), buildExemptionFilter(order, list, payments)
 	replacedAccounts, isRow := mapReplacedAccounts(list, buildRecipientSet(order.Outputs)), buildRowSet(order.Outputs)
 	for index, payment := range payments {
 		isOwn := list != nil && listKeys[payment.Key] == list.getKey()
@@ -125,7 +112,7 @@ func classifyRows(order Order, payments []client.Payment) (rows rowClasses) {
 		for _, row := range payment.Rows {
 			output := convertOutput(row.Output)
 			isIgnored := isCheckedByLedger && (!isOwn || !isRow[output]) || isExempt(index, output.Recipient)
-			if IsUnpaid(row) || isIgnored || !isComparable(index, output) {
+			if IsUnpaid(row) || isIgnored || !isComparable(&payments[index], output) {
 				continue
 			}
 			isPaid[output.Recipient], newestIndex = true, index

@@ -237,9 +237,9 @@ func TestCorrectionCountsWhatFollowedAListThatPaidNothing(t *testing.T) {
 		t.Run(fmt.Sprint("single payment first ", isSinglePaymentFirst), func(t *testing.T) {
 			inprocess.Run(t, 4, func(t *testing.T, n *inprocess.Network) {
 				payer, list := openSession(t, n.GetPhoneConfig(0), false), buildListOrder("list", 1, 2, 3)
-				n.ConfirmPayment(payer.Client.(*client.Client), "everything", 1, inprocess.OpeningBalance)
+				n.ConfirmPayment(payer.Client.(*client.Client), "everything", 4, inprocess.OpeningBalance)
 				payUntilFinalOrHeld(n, payer, list)
-				n.ConfirmPayment(n.OpenPhone(1), "funds", 0, inprocess.OpeningBalance)
+				n.ConfirmPayment(n.OpenPhone(4), "funds", 0, inprocess.OpeningBalance)
 				first, second := buildListOrder("rest", 1, 2), Order{Key: "single", Outputs: list.Outputs[2:]}
 				if isSinglePaymentFirst {
 					first, second = second, first

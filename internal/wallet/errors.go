@@ -82,6 +82,7 @@ var clientErrors = []struct {
 	{client.ErrStoreCorrupt, KindWalletCorrupt},
 	{client.ErrStorage, "storage_failed"},
 	{client.ErrFork, "ledger_forked"},
+	{client.ErrWrongAccount, "wrong_account"},
 	{client.ErrClosed, "wallet_closed"},
 	{client.ErrInvalidPhrase, "invalid_phrase"},
 	{client.ErrInvalidPayment, "invalid_payment"},

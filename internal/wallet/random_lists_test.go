@@ -73,12 +73,9 @@ func (r *randomRun) waitWhileInProgress(session *Session, key string) (payment c
 
 // listRound is one file, such as a week's, in which each account is to be paid once.
 type listRound struct {
-	rows     []ledger.Output
-	keys     []string // of its payments; the first is its list
-	isPaid   map[uint32]bool
-	isListed map[uint32]bool // by its list
-	// hasPurchase is set once a row is paid alone and no list has its account. A new list takes that for a purchase.
-	hasPurchase bool
+	rows   []ledger.Output
+	keys   []string // of its payments; the first is its list
+	isPaid map[uint32]bool
 }
 
 type preparedOrder struct {
@@ -143,12 +140,6 @@ func (m *listModel) payOrder(round *listRound, order Order) bool {
 		return false
 	}
 	round.keys = append(round.keys, order.Key)
-	if len(round.keys) == 1 && len(order.Outputs) > 1 {
-		round.isListed = buildRecipientSet(order.Outputs)
-	}
-	if len(order.Outputs) == 1 && order.Corrects == "" && !round.isListed[order.Outputs[0].Recipient] {
-		round.hasPurchase = true
-	}
 	if m.waitWhileInProgress(m.payer, order.Key).Status == client.StatusHeld {
 		isPaid := slices.ContainsFunc(order.Outputs, func(row ledger.Output) bool { return round.isPaid[row.Recipient] })
 		m.logStep("held; pay again:", !isPaid)
@@ -241,7 +232,7 @@ func (m *listModel) runOperation() {
 		if retry, err := m.payer.PrepareRetry(pickElement(m.randomRun, round.keys), ""); err == nil {
 			m.prepared = append(m.prepared, preparedOrder{round, retry})
 		}
-	case operation < 11 && m.hasWholeHistory(round) && !round.hasPurchase:
+	case operation < 11 && m.hasWholeHistory(round):
 		m.payOrder(round, m.buildOrder(round.rows))
 	case operation < 13 && len(unpaid) > 0:
 		order := m.buildOrder(unpaid[m.random.IntN(len(unpaid)):])

@@ -27,6 +27,8 @@ type Repeat struct {
 	List *client.Payment
 	// ListRowCount is the number of the order's rows that a correction of List would not pay.
 	ListRowCount int
+	// hasEqualRows is set if a list that has left the history had the order's rows.
+	hasEqualRows bool
 }
 
 // FindRepeat returns what order repeats, or nil. An order whose key is in use repeats nothing: it is that payment.
@@ -50,9 +52,14 @@ func (s *Session) FindRepeat(order Order) *Repeat {
 		}
 		return repeat
 	}
-	match, found := s.Client.FindMatchingList(converted.Outputs)
-	if found && match.Key == "" && order.Corrects == "" && len(converted.PayoutID) == 0 {
-		return &Repeat{CreatedAt: match.CreatedAt, RowCount: len(order.Outputs)}
+	if order.Corrects != "" {
+		return nil
+	}
+	if match, found := s.Client.FindMatchingList(converted.Outputs); found && match.Key == "" && len(converted.PayoutID) == 0 {
+		return &Repeat{CreatedAt: match.CreatedAt, RowCount: len(order.Outputs), hasEqualRows: true}
+	}
+	if rowCount, createdAt := s.Client.CountPrunedRecipients(converted); rowCount > 0 {
+		return &Repeat{CreatedAt: createdAt, RowCount: rowCount}
 	}
 	return nil
 }
@@ -126,8 +133,10 @@ func (s *Session) checkRepeat(order Order) error {
 	case !order.isList():
 		return NewError(KindRepeatedPayment, "error.repeated_payment",
 			FormatTime(repeat.CreatedAt), QuoteText(repeat.Key))
-	case repeat.Key == "":
+	case repeat.hasEqualRows:
 		return NewError(KindRepeatedList, "error.repeated_list", FormatTime(repeat.CreatedAt))
+	case repeat.Key == "":
+		return NewError(KindRepeatedList, "error.repeated_pruned_rows", FormatTime(repeat.CreatedAt), repeat.RowCount, len(order.Outputs))
 	}
 	return NewError(KindRepeatedList, "error.repeated_rows",
 		FormatTime(repeat.CreatedAt), repeat.RowCount, len(order.Outputs), QuoteText(repeat.Key))

@@ -33,7 +33,7 @@ func TestMissingAmountsOfAList(t *testing.T) {
 	}{
 		{"other people", []string{"A5 B5"}, "C5 D5", "C5 D5", ""},
 		{"other amounts", []string{"A5 B5"}, "A6 B6", "", "A6 B6"},
-		{"purchases", []string{"A5", "B5", "C5! D5!", "C5"}, "A5 B6 C6", "B6", "A5 C6"},
+		{"purchases", []string{"A5", "B5", "C5! D5!", "C5"}, "A5 B6 C6 D6", "D6", "A5 B6 C6"},
 		{"all rejected", []string{"A5! B5!"}, "A5 B5", "A5 B5", ""},
 		{"corrected account", []string{"*A5 B5 X5!"}, "A5 B5 C5", "C5", ""},
 		{"corrected amounts", []string{"*A5 B5 C5"}, "A5 B50 C4", "", "B50 C4"},

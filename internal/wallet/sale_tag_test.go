@@ -113,6 +113,21 @@ func TestRequestIsPaidOnceThroughAnotherCarrier(t *testing.T) {
 	})
 }
 
+// The collect command prints FormatSale, and adds "the code moved no money" for a failed code.
+func TestRepeatedCodeIsNotSaidToHaveMovedMoney(t *testing.T) {
+	runShop(t, 0, func(s *testShop) {
+		sale := must(s.seller.CreateSale(5))
+		s.payRequestDirectly(sale)
+		sale = s.collectCode(sale, s.signCode(0, 1, sale, ""))
+		s.ExpectSpent(0, 5)
+		var violation error
+		if text := s.seller.GetOverview().FormatSale(sale); sale.hasFailedCode() && strings.Contains(text, "has moved its money") {
+			violation = fmt.Errorf("the code is %s, but the sale's text is %q", sale.Carried.Status, text)
+		}
+		s.Require(violation)
+	})
+}
+
 func TestUnderpaymentWithTheTagOfASaleLeavesItOpen(t *testing.T) {
 	sale := Sale{Amount: 500, Arrivals: []Arrival{{IncomingPayment: client.IncomingPayment{Amount: 1}, NamesSale: true}}}
 	if label := (Snapshot{}).DescribeSale(sale).Label; label != "Open" {

@@ -2,7 +2,6 @@ package wallet
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -19,21 +18,6 @@ func TestKnownIssueCodeOfAnotherKeyGetsNoOutcome(t *testing.T) {
 		var violation error
 		if s.getSale(sale).IsOpen() {
 			violation = fmt.Errorf("the sale is %s, although its code can never execute", s.getLabel(sale))
-		}
-		knownissue.ExpectFailure(s.t, violation)
-	})
-}
-
-// The collect command prints FormatSale, and adds "the code moved no money" for a failed code.
-func TestKnownIssueCollectReportsBothMovedAndUnmovedMoney(t *testing.T) {
-	runShop(t, 0, func(s *testShop) {
-		sale := must(s.seller.CreateSale(5))
-		s.payRequestDirectly(sale)
-		sale = s.collectCode(sale, s.signCode(0, 1, sale, ""))
-		s.ExpectSpent(0, 5)
-		var violation error
-		if text := s.seller.GetOverview().FormatSale(sale); sale.hasFailedCode() && strings.Contains(text, "has moved its money") {
-			violation = fmt.Errorf("the code is %s, but the sale's text is %q", sale.Carried.Status, text)
 		}
 		knownissue.ExpectFailure(s.t, violation)
 	})

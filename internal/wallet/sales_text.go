@@ -24,7 +24,7 @@ func (s Snapshot) DescribeSale(sale Sale) Notice {
 	case carried == nil:
 		return s.buildNotice(noticeKind{"Open", "status.not_paid_yet", ToneWaiting}, s.translate("sale.open"))
 	case carried.AlreadyPaid && !sale.IsPaid: // The money may have paid another sale.
-		return s.buildAlreadyPaidNotice(carried.Time, "carried.already_paid")
+		return s.describeSpentCode(*carried)
 	case sale.IsPaid && (sale.IsRescanned || carried.AlreadyPaid): // IsRescanned may be from an old URL.
 		return s.buildAlreadyPaidNotice(carried.Time, "sale.already_paid")
 	case sale.IsUndated:
@@ -63,9 +63,17 @@ func (s Snapshot) DescribeCarried(carried client.Carried) Notice {
 		}
 		return s.buildNotice(noticeKind{"Carried", "status.moved", ToneWarning}, s.translate("carried.moved"), advice)
 	case carried.Status == client.StatusConfirmed || carried.AlreadyPaid:
-		return s.buildAlreadyPaidNotice(carried.Time, "carried.already_paid")
+		return s.describeSpentCode(carried)
 	}
 	return s.buildNotice(noticeKind{"Rejected", "status.no_money", ToneUnpaid}, s.describeReason(carried.Reason))
+}
+
+// describeSpentCode tells a code that has paid from one whose order another transaction had paid.
+func (s Snapshot) describeSpentCode(carried client.Carried) Notice {
+	if carried.Status != client.StatusConfirmed {
+		return s.buildAlreadyPaidNotice(carried.Time, "carried.repeat")
+	}
+	return s.buildAlreadyPaidNotice(carried.Time, "carried.already_paid")
 }
 
 // DescribeArrival returns the status of a sale that could accept arrival. Show it with the arrival's time.

@@ -29,6 +29,7 @@ type Client interface {
 	ListOtherPayments() []client.OtherPayment
 	HasOtherPayment(output client.Output) bool
 	FindMatchingList(outputs []client.Output) (client.ListMatch, bool)
+	CountPrunedRecipients(order client.Order) (rowCount int, createdAt time.Time)
 	ExportReceipts(key string) ([][]byte, error)
 	RequestIncoming() error
 	GetBalance() client.Balance

@@ -18,7 +18,7 @@ import (
 const (
 	maxPendingRecords = 32
 	// firstExtentSize holds a generation of single payments. Each further extent is twice the size of the one before.
-	firstExtentSize = 256 * recordSize
+	firstExtentSize = 400 * recordSize
 	// filterWordCount gives 9 bits to each of ledger.OrderGeneration records, and makes storedRecords 256 bytes.
 	filterWordCount = 28
 	filterHashCount = 5

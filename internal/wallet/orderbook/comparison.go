@@ -1,7 +1,6 @@
 package orderbook
 
 import (
-	"bytes"
 	"math"
 	"slices"
 
@@ -26,7 +25,7 @@ func (o *Order) needsComparison() bool {
 	return len(o.PayoutID) == 0 && (!o.IsKeyNew || o.isNewList() || o.MayBeRerun)
 }
 
-// isNewList reports whether the order must not pay an account that another copy's list has paid.
+// isNewList reports whether the order must not pay an account that another copy has paid.
 func (o *Order) isNewList() bool { return o.NeedsStart && !o.IsRepeat }
 
 func (b *Book) requireComparison(order *Order) {
@@ -96,6 +95,7 @@ func (b *Book) compareOrder(order *Order) {
 	}
 	if order.IsResolved {
 		b.adoptForeignOutcomes(order)
+		b.adoptForeignRows(order)
 		if isComplete && order.IsSentByPhone() && order.HasRow(StatusQueued) {
 			b.voidForeignParts(order)
 		}
@@ -134,6 +134,7 @@ func (b *Book) computeForeignLimit(order *Order) uint64 {
 	}
 	isKeyChosen := !order.IsKeyNew && order.SaleID == ""
 	hasSaleOrderID, limit := deriveSaleOrderID(order.Key) != nil, uint64(math.MaxUint64)
+	isNewSale := hasSaleChecksum(order.SaleID) // A request of version 0.3.0 or earlier may be as old as any entry.
 	for _, entry := range b.Foreign {
 		if entry.Index < order.FirstCompared {
 			continue
@@ -141,7 +142,7 @@ func (b *Book) computeForeignLimit(order *Order) uint64 {
 		if len(entry.Parts) == 0 && (isKeyChosen || order.isNewList()) {
 			return 0
 		}
-		mayBeSale := order.SaleID != "" && !entry.IsOtherSale
+		mayBeSale := order.SaleID != "" && (!entry.IsOtherSale || !isNewSale)
 		for _, part := range entry.Parts {
 			if identity.hasKey(part) {
 				if identity.findPart(part) < 0 {
@@ -154,7 +155,7 @@ func (b *Book) computeForeignLimit(order *Order) uint64 {
 			isComparable := len(part.Tag) > 0 && entry.Index >= b.KeyStart || len(part.ID) > 0 && hasSaleOrderID
 			mayHaveSale := mayBeSale && !isComparable
 			for index, row := range part.Rows {
-				isRepeated := order.isNewList() && len(part.Rows) > 1 || (order.isNewList() || order.MayBeRerun) && rows[row]
+				isRepeated := order.isNewList() || order.MayBeRerun && rows[row]
 				if recipients[row.Recipient] && (mayHaveKey || mayHaveSale && rows[row] || isRepeated && isPaid(part.Outcomes[index])) {
 					return 0
 				}
@@ -164,87 +165,12 @@ func (b *Book) computeForeignLimit(order *Order) uint64 {
 	return limit
 }
 
-// orderIdentity recognises the parts that other copies have signed for an order, as the ledger does.
-type orderIdentity struct {
-	order        *Order
-	tags         map[string]bool
-	fingerprints []ledger.Fingerprint
-}
-
-func (b *Book) buildIdentity(order *Order) orderIdentity {
-	identity := orderIdentity{order, map[string]bool{}, order.ListFingerprints()}
-	for _, span := range order.listParts() {
-		for _, seed := range [][]byte{order.Seed, b.deriveSeed(order.Key, 0)} {
-			tag := computeTag(seed, span)
-			identity.tags[string(tag[:])] = true
-		}
-	}
-	return identity
-}
-
-// hasKey reports whether part was signed for the order's key, whatever its rows.
-func (i orderIdentity) hasKey(part ForeignPart) bool {
-	if len(part.ID) > 0 && len(i.order.ID) > 0 {
-		return bytes.Equal(part.ID, i.order.ID)
-	}
-	return i.tags[string(part.Tag)]
-}
-
-// findPart returns the index of the order's part that equals part, or -1.
-func (i orderIdentity) findPart(part ForeignPart) int {
-	if len(part.ID) == 0 || len(i.order.ID) == 0 {
-		return slices.Index(i.fingerprints, part.Fingerprint)
-	}
-	if i.hasKey(part) && slices.Equal(part.Rows, i.order.ListOutputs(0, 1)) {
-		return 0
-	}
-	return -1
-}
-
-// hasForeignConflict reports whether an entry of Foreign has paid other rows under the key of order.
-func (b *Book) hasForeignConflict(order *Order) bool {
-	identity := b.buildIdentity(order)
-	isConflict := func(part ForeignPart) bool {
-		return identity.hasKey(part) && identity.findPart(part) < 0 && slices.ContainsFunc(part.Outcomes, isPaid)
-	}
-	return slices.ContainsFunc(b.Foreign, func(entry *ForeignEntry) bool { return slices.ContainsFunc(entry.Parts, isConflict) })
-}
-
 // markOtherSales keeps the entries with the row of a resolved sale from holding later ones, since equal purchases recur.
 func (b *Book) markOtherSales(order *Order) {
 	hasRow := func(part ForeignPart) bool { return slices.Contains(part.Rows, order.ListOutputs(0, 1)[0]) }
 	for _, entry := range b.Foreign {
 		if order.SaleID != "" && !entry.IsOtherSale && slices.ContainsFunc(entry.Parts, hasRow) {
 			entry.IsOtherSale, b.changes.Foreign = true, append(b.changes.Foreign, entry)
-		}
-	}
-}
-
-// adoptForeignOutcomes gives each queued part that a foreign entry has executed the outcomes of a repeat, which the
-// ledger may no longer give it.
-func (b *Book) adoptForeignOutcomes(order *Order) {
-	identity, outcomes := b.buildIdentity(order), map[int]ledger.Outcome{}
-	for _, entry := range b.Foreign {
-		for _, part := range entry.Parts {
-			partIndex := identity.findPart(part)
-			if partIndex < 0 {
-				continue
-			}
-			for offset, outcome := range part.Outcomes {
-				switch index := order.listParts()[partIndex].FirstRow + offset; {
-				case isPaid(outcome) || outcomes[index] == ledger.OutcomePaidBefore:
-					outcomes[index] = ledger.OutcomePaidBefore
-				case outcome == ledger.OutcomeCancelled || outcome == ledger.OutcomePaidOtherAmount:
-					outcomes[index] = outcome
-				default:
-					outcomes[index] = ledger.OutcomeRejectedBefore
-				}
-			}
-		}
-	}
-	for index := range order.Rows {
-		if outcome, found := outcomes[index]; found && order.Rows[index].Status == StatusQueued {
-			order.Rows[index].setOutcome(outcome)
 		}
 	}
 }

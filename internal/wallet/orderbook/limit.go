@@ -100,7 +100,8 @@ func (b *Book) fixLimits() {
 // startLimit sets the limit of an order that was just entered. It is fixed if a foreign entry may have executed it.
 func (b *Book) startLimit(order *Order) {
 	b.resetLimit(order)
-	if b.ForeignEnd > 0 && b.Base.Count < b.ForeignEnd+limitDistance {
+	isNew := order.IsKeyNew && !order.IsUntagged
+	if !isNew && b.ForeignEnd > 0 && b.Base.Count < b.ForeignEnd+limitDistance {
 		b.fixLimit(order)
 	}
 }
@@ -113,9 +114,17 @@ func (b *Book) holdExpired() {
 }
 
 func (b *Book) holdIfExpired(order *Order) {
-	if b.compareIfReady(order); order.ComparisonEnd == 0 && order.IsLimitFixed && b.NextSequence > order.Limit {
-		b.changeRows(order, StatusQueued, StatusHeld)
+	b.compareIfReady(order)
+	if order.ComparisonEnd > 0 || !order.IsLimitFixed || b.NextSequence <= order.Limit || !order.HasRow(StatusQueued) {
+		return
 	}
+	// compareOrder does this for the other orders.
+	if !order.needsComparison() && order.Limit > 0 && !b.mayHaveForeignExecution(order) {
+		b.MarkChanged(order)
+		order.IsLimitFixed = false
+		return
+	}
+	b.changeRows(order, StatusQueued, StatusHeld)
 }
 
 // NeedsHistory reports whether rows that the phone is to send wait for Base to reach the end of the sent history.

@@ -30,3 +30,27 @@ func TestUnexplainedEntryDelaysAnUnstartedListOnlyAfterTheReplyLag(t *testing.T)
 		t.Error("NeedsHistory is false, expected a query for the unexplained entry")
 	}
 }
+
+// The other copy has made one payment before the payout is entered, and 100 transactions then follow.
+func TestPayoutIsNotHeldForAForeignEntryThatCannotHaveExecutedIt(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		isRead, isKeyNew bool
+		expected         Status
+	}{"read": {true, false, StatusQueued}, "new key": {false, true, StatusQueued}, "unread": {false, false, StatusHeld}} {
+		m := newListModel(t, 0)
+		book, other := m.books[0], m.books[1]
+		m.addOrder(other)
+		m.commitBlock(signPacket(other, 1))
+		account, _ := m.state.GetAccount(0)
+		book.ApplyProof(Proof{Page: ledger.Page{Start: account.Sent}, End: account.Sent, Window: &account.Sequences})
+		payout := newOrder(1000, "payout", 2)
+		payout.PayoutID, payout.IsKeyNew = make([]byte, len(ledger.PayoutID{})), testCase.isKeyNew
+		if book.AddOrder(payout); testCase.isRead {
+			book.ReadPage(0, &ledger.Page{Sent: m.entries}, false)
+		}
+		book.NextSequence += 100
+		if book.holdExpired(); payout.summarizeRows() != testCase.expected {
+			t.Errorf("%s: the payout is %s, expected %s", name, payout.summarizeRows(), testCase.expected)
+		}
+	}
+}

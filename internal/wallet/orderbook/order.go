@@ -268,7 +268,7 @@ func (o *Order) listParts() []Span {
 	return o.parts
 }
 
-// listQueuedSpans returns the queued parts. Only an order with IsUntagged can have a part that is partly queued.
+// listQueuedSpans returns the queued parts. Only an order with IsUntagged or IsResolved can have one that is partly queued.
 func (o *Order) listQueuedSpans() (spans []Span) {
 	for _, part := range o.listParts() {
 		isInSpan := false
