@@ -25,6 +25,7 @@ block of format 4 sets it. test/upgrade runs from all three releases, and throug
 | A mix key announcement also signs the mix key of its roster entry | A replayed one restored a replaced key |
 | Durations of at most two years | [Parameters](bug-parameter-limits.md) |
 | Order IDs, with first bytes 12 and 13, section `0xa2` and outcome 44; a known count in every part of a list, with first bytes 14 and 15; row records | [Copies paid twice](bug-copies-pay-twice.md) |
+| The repeat of a rejected payout row says if the payout is closed or has paid the recipient | [Mismatched rows](bug-mismatched-row.md) |
 | A received entry has the order ID of its part | Nothing else ties a direct payment to its sale. It costs 7 B of ID and up to 3 B of sender in a page |
 | `alternative_mixes` | Release 0.3.0 cannot decode it. It needs no rule, since validators now build only blocks of format 4 |
 
@@ -66,7 +67,6 @@ format 3's verdict on format 3's records, for which the state stores the slot of
 | change | design | closes |
 |---|---|---|
 | The sent count at the last key replacement | One varint in the private half of the account, which must still fit its 80 B | A restored wallet guessing which entries carry its own tags |
-| A bit for outcome 28 in an order record | The record's byte is full. Groups of 3 rows would give two bits each | The repeat of such a row reads "rejected before", without the reason |
 | Retired keys of format 1 in the state | The restart block cannot derive them from its parent, so they would need a transaction. Nothing could show that all were submitted: those records have no kind, and a lost block's contents are gone | Enrolment needing old blocks |
 
 No format can repair two gaps of the older ones, because the evidence was never certified. A proposer's false slot at the end of a report's period gives the same blocks as an honest

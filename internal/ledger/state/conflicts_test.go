@@ -148,3 +148,18 @@ func TestOrderFileChangesNoConflict(t *testing.T) {
 	}
 	requireNoError(t, stored.Close())
 }
+
+func TestRepeatedPayoutRowKeepsAReasonNotToPayCash(t *testing.T) {
+	for format, expected := range map[chain.Format]ledger.Outcome{chain.Format3: ledger.OutcomeRejectedBefore, chain.Format4: ledger.OutcomePaidOtherAmount} {
+		f := newFormatFixture(t, format, 3, 1000)
+		f.requireApproval(approval{name: "week", payers: []uint32{0}, rows: buildRows(1, 75)}, ledger.OutcomeConfirmed)
+		signPart := func(sequence uint64) ledger.Transaction {
+			return f.signUnsigned(ledger.UnsignedTransaction{
+				Kind: ledger.KindPayout, Packed: true, Sequence: sequence, Payout: ledger.DerivePayoutID("week"),
+				Outputs: buildRows(1, 750, 1, 75, 2, 5), Parts: []ledger.Part{{RowCount: 3}},
+			})
+		}
+		f.requireOutcomes(signPart(0), ledger.OutcomeNotApproved, ledger.OutcomeConfirmed, ledger.OutcomeNotApproved)
+		f.requireOutcomes(signPart(1), expected, ledger.OutcomePaidBefore, ledger.OutcomeRejectedBefore)
+	}
+}

@@ -88,7 +88,7 @@ func (e *executor) executeParts() {
 		key := e.computeGroupKey(part, rows)
 		for group := range slices.Chunk(rows, recordRowCount) {
 			if record, found := e.findRecord(edit, buildGroupQuery(key)); found {
-				e.repeatRecord(record, len(group))
+				e.repeatRecord(record, group)
 			} else {
 				e.addRecord(edit, key|e.executeGroup(group, part.IsCancelled, listedPayouts))
 				e.recordRows(edit, part, group)
@@ -100,7 +100,7 @@ func (e *executor) executeParts() {
 
 func (e *executor) executeIdentifiedPart(edit *orderEdit, part ledger.Part, rows []ledger.Output, listedPayouts []*system.Payout) {
 	if record, found := e.findPartRecord(edit, part, rows); found {
-		e.repeatRecord(record, 1)
+		e.repeatRecord(record, rows)
 	} else if !part.IsCancelled && !part.IsForced && e.hasPaidOtherRow(edit, part, rows[0]) {
 		e.outcomes = append(e.outcomes, ledger.OutcomeOrderConflict)
 	} else {
@@ -114,7 +114,7 @@ func (e *executor) executeGroup(
 	rows []ledger.Output, isCancelled bool, listedPayouts []*system.Payout,
 ) (result orderRecord) {
 	if isCancelled {
-		e.repeatRecord(recordCancelled, len(rows))
+		e.repeatRecord(recordCancelled, rows)
 		return recordCancelled
 	}
 	for index, row := range rows {
@@ -127,14 +127,26 @@ func (e *executor) executeGroup(
 	return result
 }
 
-func (e *executor) repeatRecord(record orderRecord, rowCount int) {
-	for index := range rowCount {
-		outcome := ledger.OutcomeRejectedBefore
+func (e *executor) repeatRecord(record orderRecord, rows []ledger.Output) {
+	for index, row := range rows {
+		outcome := ledger.OutcomePaidBefore
 		if record&recordCancelled != 0 {
 			outcome = ledger.OutcomeCancelled
-		} else if record>>index&1 == 1 {
-			outcome = ledger.OutcomePaidBefore
+		} else if record>>index&1 == 0 {
+			outcome = e.repeatRejection(row)
 		}
 		e.outcomes = append(e.outcomes, outcome)
 	}
+}
+
+// repeatRejection returns the outcome of a row that was rejected before. A record has no room for the reason, so from
+// format 4 on the payout tells whether the recipient may have money from it.
+func (e *executor) repeatRejection(row ledger.Output) ledger.Outcome {
+	if e.contents.Kind == ledger.KindPayout && e.summary.Format >= chain.Format4 {
+		outcome := e.editor.CheckPayoutRow(e.contents.Payout, e.contents.Account, row)
+		if outcome == ledger.OutcomeAlreadyPaid || outcome == ledger.OutcomePaidOtherAmount || outcome == ledger.OutcomePayoutClosed {
+			return outcome
+		}
+	}
+	return ledger.OutcomeRejectedBefore
 }
