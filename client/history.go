@@ -24,6 +24,8 @@ type paymentHistory struct {
 	final       []*orderbook.Order          // by time of the outcome
 	usedKeys    map[string]prunedOutcome    // by record key
 	prunedLists map[string]time.Time        // by record key
+	// prunedFingerprints holds those of the pruned payments.
+	prunedFingerprints map[ledger.Fingerprint]bool
 	// prunedRecipients holds the creation time of the first pruned list that may have paid each account.
 	prunedRecipients map[prunedRecipient]time.Time
 	nextNumber       uint64
@@ -186,6 +188,9 @@ func (w *wallet) pruneOrder(order *orderbook.Order) {
 	w.stage(usedKey, encodeRecord(usedKeyRecord{order.Number, order.ListFingerprints(), outcome}))
 	history.usedKeys[usedKey], history.maxPrunedNumber = outcome, max(history.maxPrunedNumber, order.Number)
 	delete(history.byKey, order.Key)
+	for _, fingerprint := range order.ListFingerprints() {
+		history.prunedFingerprints[fingerprint] = true
+	}
 	w.stagePrunedRecipients(order)
 	if isPaidList(order) {
 		listKey := w.formatListKey(rows)

@@ -28,6 +28,7 @@ func (w *wallet) load(records map[string][]byte) error {
 	w.key = ed25519.NewKeyFromSeed(credentials.AccountSeed[:])
 	w.history = paymentHistory{
 		byKey: map[string]*orderbook.Order{}, usedKeys: map[string]prunedOutcome{}, prunedLists: map[string]time.Time{},
+		prunedFingerprints: map[ledger.Fingerprint]bool{},
 	}
 	changes, err := convertRecordsV1(records)
 	if err != nil {
@@ -55,7 +56,7 @@ func (w *wallet) load(records map[string][]byte) error {
 	w.deriveVolatileState()
 	config := orderbook.Config{
 		ChainID: w.config.Network.genesis.ID(), Key: w.key, Outbox: &w.outbox, EncodeCode: w.encodePaymentCode,
-		IsKeyGenerated: credentials.IsSeedGenerated,
+		IsKeyGenerated: credentials.IsSeedGenerated, IsOwn: w.isOwnEntry,
 	}
 	if w.book, err = orderbook.Load(config, l.record.Account, l.orders, l.transactions, l.foreign); err != nil {
 		return fmt.Errorf("%w: %w", ErrStoreCorrupt, err)
@@ -129,6 +130,9 @@ func (l *loader) loadRecord(key string, data []byte) error {
 		l.history.usedKeys[key], l.history.nextNumber = used.prunedOutcome, max(l.history.nextNumber, used.Number+1)
 		l.history.maxPrunedNumber = max(l.history.maxPrunedNumber, used.Number)
 		l.fingerprints = append(l.fingerprints, used.Fingerprints...)
+		for _, fingerprint := range used.Fingerprints {
+			l.history.prunedFingerprints[fingerprint] = true
+		}
 		return err
 	}
 	return nil

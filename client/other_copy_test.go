@@ -137,3 +137,25 @@ func TestResolvingLaterRowsDoesNotPayTheRowsOfAStaleStart(t *testing.T) {
 		})
 	}
 }
+
+// Version 0.3.0 stored where the foreign entries end, and not which of the earlier ones are the wallet's own.
+func TestUpgradedWalletDoesNotTakeItsOwnPaymentsForAnotherCopys(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone := n.newPhone(0, lossless)
+		phone.config.HistoryLimit = 1
+		phone.start().payAndConfirm("pruned", newOutput(2, 1))
+		phone.payAndConfirm("kept", newOutput(2, 2))
+		n.execute(n.signAs(0, ledger.UnsignedTransaction{
+			Kind: ledger.KindPayout, Packed: true, Sequence: 2, Outputs: []ledger.Output{{Recipient: 2, Amount: 3}},
+		}))
+		phone.readHistory()
+		record := readWallet(phone, func(w *wallet) accountRecord { return accountRecord{w.book.Account, w.account} })
+		record.PublicKey, phone.config.HistoryLimit = nil, DefaultHistoryLimit
+		n.Require(phone.Close())
+		n.Require(phone.config.Store.Commit(map[string][]byte{accountKey: encodeRecord(record)}))
+		others := phone.start().readHistory().ListOtherPayments()
+		if len(others) != 1 || !others[0].IsPayout || phone.HasOtherPayment(newOutput(2, 1)) || phone.HasOtherPayment(newOutput(2, 2)) {
+			n.t.Errorf("the other payments are %+v, expected only the payout", others)
+		}
+	})
+}

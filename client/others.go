@@ -24,6 +24,8 @@ type OtherPayment struct {
 	Sequence      uint64 `json:"sequence"`
 	// Row is nil unless the transaction is a single payment of format 2 or later.
 	Row *Row `json:"row,omitempty"`
+	// IsPayout is set if the transaction is known to be under a payout, whose money then paid it.
+	IsPayout bool `json:"is_payout,omitempty"`
 }
 
 // readingState tracks the queries for the book's unread entries.
@@ -52,6 +54,7 @@ func (c *Client) ListOtherPayments() (payments []OtherPayment) {
 		other := OtherPayment{TransactionID: entry.ID.String(), Sequence: entry.Sequence}
 		contents, _ := entry.Transaction.Decode()
 		outcomes, verdict := entry.Match(entry.Transaction)
+		other.IsPayout = contents.Kind == ledger.KindPayout
 		if verdict == ledger.VerdictSame && len(contents.Outputs) == 1 {
 			other.Row = &Row{Output: convertOutput(contents.Outputs[0]), TransactionID: other.TransactionID}
 			other.Row.Status, other.Row.Reason = convertOutcome(outcomes[0])
@@ -95,9 +98,9 @@ func (w *wallet) applyUnreadPage(packet uint64, page *ledger.Page) {
 }
 
 func (w *wallet) readVerifiedPage(packet uint64, page *ledger.Page, acceptsUndisclosed bool) {
-	cursorCount, isRetry := w.book.Cursor.Count, w.account.Reading.RequestCount >= pageTimeoutPackets
+	cursorCount, unreadCount, isRetry := w.book.Cursor.Count, w.countUnread(), w.account.Reading.RequestCount >= pageTimeoutPackets
 	read := w.book.ReadPage(packet, page, acceptsUndisclosed)
-	if len(read) > 0 || w.book.Cursor.Count < cursorCount && !isRetry {
+	if w.countUnread() < unreadCount || w.book.Cursor.Count < cursorCount && !isRetry {
 		w.account.Reading.RequestCount = 0
 	}
 	w.stageAccount()
@@ -112,6 +115,23 @@ func (w *wallet) sortOthers() {
 	slices.SortFunc(w.others, func(a, b ledger.SentEntry) int { return cmp.Compare(b.Sequence, a.Sequence) })
 	w.others = slices.CompactFunc(w.others, func(a, b ledger.SentEntry) bool { return a.Sequence == b.Sequence })
 	w.others = w.others[:min(len(w.others), w.config.HistoryLimit)]
+}
+
+// isOwnEntry reports whether entry is the transaction of a final payment of this wallet. An earlier release did not
+// store which entries are its own, so the book reads those too.
+func (w *wallet) isOwnEntry(entry *ledger.SentEntry) bool {
+	if slices.Contains(listTransactionIDs(w.history.final...), entry.ID.String()) {
+		return true
+	}
+	contents, _ := entry.Transaction.Decode() // An undisclosed one has no parts.
+	rows := contents.Outputs
+	for _, part := range contents.Parts {
+		if !w.history.prunedFingerprints[ledger.ComputeFingerprint(part.Tag, contents.Payout, rows[:part.RowCount])] {
+			return false
+		}
+		rows = rows[part.RowCount:]
+	}
+	return len(contents.Parts) > 0
 }
 
 func isOpaque(entry ledger.SentEntry) bool { return entry.ID == [32]byte{} }

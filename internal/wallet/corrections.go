@@ -116,7 +116,7 @@ func classifyRows(order Order, payments []client.Payment) (rows rowClasses) {
 				continue
 			}
 			isPaid[output.Recipient], newestIndex = true, index
-			if isOwn && row.Status != client.StatusHeld && row.Status != client.StatusDismissed {
+			if isOwn && row.Status != client.StatusHeld && row.Status != client.StatusDismissed && row.Reason != client.ReasonPaidOtherAmount {
 				settledCounts[output]++
 			}
 		}

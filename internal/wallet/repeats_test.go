@@ -98,3 +98,13 @@ func BenchmarkClassifyRows(b *testing.B) {
 		classifyRows(Order{Outputs: oldest, Corrects: "absent"}, payments)
 	}
 }
+
+func TestCorrectionNamesARowThatItsPayoutPaidAtAnotherAmount(t *testing.T) {
+	list := client.Payment{Key: "list", PayoutID: client.DerivePayoutID("week"), Rows: parseRows("A75! B5 X5!")}
+	list.Rows[0].Reason = client.ReasonPaidOtherAmount
+	order := Order{Outputs: listOutputs(parseRows("A75 B5 C5")), Corrects: list.Key, PayoutID: list.PayoutID}
+	rows := classifyRows(order, []client.Payment{list})
+	if unpaid, undecided := formatOutputs(rows.unpaid), formatOutputs(rows.undecided); unpaid != "C5" || undecided != "A75" {
+		t.Errorf("unpaid rows are %q and undecided ones %q, expected C5 and A75", unpaid, undecided)
+	}
+}

@@ -23,7 +23,7 @@ func (s Snapshot) computeUnlisted() int64 {
 		}
 	}
 	for _, other := range s.OtherPayments {
-		if other.Row != nil {
+		if other.Row != nil && !other.IsPayout {
 			unlisted += int64(tallyRows([]client.Row{*other.Row}).paidTotal)
 		}
 	}
@@ -34,8 +34,10 @@ func (s Snapshot) computeUnlisted() int64 {
 // if they do, or if it is unknown whether a listed payout has debited the account.
 func (s Snapshot) FormatUnlisted() string {
 	isPayout := func(payment client.Payment) bool { return len(payment.PayoutID) > 0 }
+	hasPayout := slices.ContainsFunc(s.Payments, isPayout) ||
+		slices.ContainsFunc(s.OtherPayments, func(other client.OtherPayment) bool { return other.IsPayout })
 	switch unlisted := s.computeUnlisted(); {
-	case !s.Balance.Known || unlisted == 0 || s.MayHaveUnfundedPayouts && slices.ContainsFunc(s.Payments, isPayout):
+	case !s.Balance.Known || unlisted == 0 || s.MayHaveUnfundedPayouts && hasPayout:
 		return ""
 	case unlisted < 0:
 		return s.formatSignedAmount("-", uint64(-unlisted))

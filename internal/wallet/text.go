@@ -64,10 +64,14 @@ func (s Snapshot) FormatActivity() string {
 		text.WriteString(FormatPayment(s.Summarize(payment)))
 	}
 	for _, other := range s.OtherPayments {
+		origin := "From another copy of this wallet"
+		if other.IsPayout {
+			origin += ", under a payout"
+		}
 		if other.Row == nil {
-			fmt.Fprintf(&text, "From another copy of this wallet: transaction %s\n", other.TransactionID)
+			fmt.Fprintf(&text, "%s: transaction %s\n", origin, other.TransactionID)
 		} else {
-			fmt.Fprintf(&text, "From another copy of this wallet: %s", s.FormatRows([]client.Row{*other.Row}))
+			fmt.Fprintf(&text, "%s: %s", origin, s.FormatRows([]client.Row{*other.Row}))
 		}
 	}
 	text.WriteString(s.FormatIncoming())

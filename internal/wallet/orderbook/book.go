@@ -40,6 +40,8 @@ type Config struct {
 	Key     ed25519.PrivateKey
 	// IsKeyGenerated says that Key had signed nothing when the wallet was created.
 	IsKeyGenerated bool
+	// IsOwn, if not nil, reports whether an unread entry is a transaction of one of the wallet's final orders.
+	IsOwn func(entry *ledger.SentEntry) bool
 	// Outbox receives the transactions that this phone sends, in outbox.OwnGroup.
 	Outbox *outbox.Outbox
 	// EncodeCode returns the text form of a transaction that another phone is to send.

@@ -123,8 +123,11 @@ func (b *Book) ReadPage(packet uint64, page *ledger.Page, acceptsUndisclosed boo
 	for offset, entry := range slices.Backward(page.Sent) {
 		index := page.Start.Count + uint64(offset)
 		if (entry.Transaction != nil || entry.IsFormat1 || acceptsUndisclosed) && b.markRead(index) {
-			b.addForeign(index, &entry)
-			read = append(read, entry)
+			b.lowerKeyStart(index, &entry)
+			if b.config.IsOwn == nil || !b.config.IsOwn(&entry) {
+				b.addForeign(index, &entry)
+				read = append(read, entry)
+			}
 		}
 	}
 	switch {
@@ -142,14 +145,17 @@ func (b *Book) ReadPage(packet uint64, page *ledger.Page, acceptsUndisclosed boo
 	return read
 }
 
+func (b *Book) lowerKeyStart(index uint64, entry *ledger.SentEntry) {
+	if contents, err := entry.Transaction.Decode(); err == nil && index < b.KeyStart && b.isSignedByKey(entry, &contents) {
+		b.KeyStart = index
+	}
+}
+
 // addForeign records entry, unless it has no effect on any order.
 func (b *Book) addForeign(index uint64, entry *ledger.SentEntry) {
 	foreign := &ForeignEntry{Index: index, Sequence: entry.Sequence}
 	if outcomes, verdict := entry.Match(entry.Transaction); verdict == ledger.VerdictSame {
 		contents, _ := entry.Transaction.Decode() // Match has decoded it.
-		if index < b.KeyStart && b.isSignedByKey(entry, &contents) {
-			b.KeyStart = index
-		}
 		isRefused := func(part ForeignPart) bool {
 			return len(part.Rows) == 0 || part.Outcomes[0] == ledger.OutcomeStaleCheck || part.Outcomes[0] == ledger.OutcomeOrderConflict
 		}

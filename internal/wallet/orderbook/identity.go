@@ -69,7 +69,7 @@ func (b *Book) adoptForeignOutcomes(order *Order) {
 				switch index := order.listParts()[partIndex].FirstRow + offset; {
 				case isPaid(outcome) || outcomes[index] == ledger.OutcomePaidBefore:
 					outcomes[index] = ledger.OutcomePaidBefore
-				case outcome == ledger.OutcomeCancelled || outcome == ledger.OutcomePaidOtherAmount:
+				case outcome == ledger.OutcomeCancelled || outcome == ledger.OutcomePaidOtherAmount || outcome == ledger.OutcomePayoutClosed:
 					outcomes[index] = outcome
 				default:
 					outcomes[index] = ledger.OutcomeRejectedBefore
