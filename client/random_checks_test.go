@@ -73,6 +73,9 @@ func (m *walletModel) waitForFinalStatuses(device *modelDevice) {
 func (m *walletModel) hasReplacedKey(transactionID string) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if device := m.querySigners[transactionID]; device != nil {
+		return device.isRetired
+	}
 	signing := m.signings[transactionID]
 	return signing != nil && signing.device.isRetired
 }
@@ -92,6 +95,13 @@ func (m *walletModel) ensureOpen(device *modelDevice) {
 type rowExecution struct {
 	sequence uint64
 	outcome  ledger.Outcome
+}
+
+// explainsReason reports whether a copy that has read the execution may report reason without a transaction of its own.
+func (e rowExecution) explainsReason(reason Reason) bool {
+	status, own := convertOutcome(e.outcome)
+	return reason == own || e.outcome.IsFirstExecution() &&
+		reason == map[Status]Reason{StatusConfirmed: ReasonAlreadyPaid, StatusRejected: ReasonAlreadyRejected}[status]
 }
 
 // checkSafety delivers every transaction that any device has stored, and then compares all reports with the ledger.
@@ -137,7 +147,7 @@ func (m *walletModel) checkSafety() {
 		outcome, hasExecuted := outcomes[fmt.Sprint(final.row.TransactionID, " ", final.id)]
 		switch _, reason := convertOutcome(outcome); {
 		case final.row.Status == StatusDismissed:
-		case final.row.TransactionID == "" && !slices.ContainsFunc(executions[final.id], func(e rowExecution) bool { _, r := convertOutcome(e.outcome); return r == final.row.Reason }),
+		case final.row.TransactionID == "" && !slices.ContainsFunc(executions[final.id], func(e rowExecution) bool { return e.explainsReason(final.row.Reason) }),
 			final.row.TransactionID != "" && (!hasExecuted || reason != final.row.Reason):
 			m.findings["false-outcome"] = description
 		case (final.row.Status == StatusConfirmed) != (paidCounts[final.id] > 0):

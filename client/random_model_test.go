@@ -96,9 +96,10 @@ type walletModel struct {
 	// Faults last until these times. The network's mutex guards loseRepliesUntil.
 	offlineUntil, losePacketsUntil, loseRepliesUntil, haltUntil time.Time
 
-	mutex    sync.Mutex
-	signings map[string]*signingEvent // by transaction ID
-	finals   map[string]finalEvent    // by device and row
+	mutex        sync.Mutex
+	signings     map[string]*signingEvent // by transaction ID
+	querySigners map[string]*modelDevice  // by Carried.ID
+	finals       map[string]finalEvent    // by device and row
 	// findings maps a class to an example.
 	findings map[string]string
 	trace    []string
@@ -355,7 +356,8 @@ func (m *walletModel) applyOperation(operation randomOperation) {
 	case "carry-balance":
 		sign := []func() (string, error){device.SignBalanceCode, device.SignHistoryCode}[second%2]
 		if code, err := sign(); err == nil {
-			_, _ = m.seller.Carry(code)
+			carried, _ := m.seller.Carry(code)
+			m.runLocked(func() { m.querySigners[carried.ID] = device })
 		}
 	case "accept-receipt":
 		if carried, found := selectRecent(slices.DeleteFunc(m.seller.ListCarried(), func(c Carried) bool { return c.ReceiptCode == "" }), first); found {

@@ -94,17 +94,42 @@ func (c *converterV1) convertAccount(records map[string][]byte) error {
 	account := old.accountRecord
 	account.Balance, account.NeedsCheck = old.Balance.Balance, true
 	if account.ProvenCount < account.Base.Count { // 0.1.0 lacks these fields.
+		c.hasForeign = account.Base.Count > estimateOwnTransactionsV1(records)
 		count := account.Base.Count
 		account.ProvenCount, account.BaseSequenceEnd, account.BalanceSentCount = count, count, count
 	}
 	account.NextSequence = max(account.NextSequence, account.BaseSequenceEnd)
 	var others []ledger.SentEntry
 	_ = decodeRecord(othersKey, records[othersKey], &others) // Loading reports a damaged record.
-	c.account, c.hasForeign = account, len(others) > 0 || old.RestoredAt.Count > 0 || old.IsHistoryIncomplete
+	c.account, c.hasForeign = account, c.hasForeign || len(others) > 0 || old.RestoredAt.Count > 0 || old.IsHistoryIncomplete
 	if c.hasForeign {
 		c.account.ForeignEnd = account.Base.Count
 	}
 	return nil
+}
+
+// estimateOwnTransactionsV1 counts the executed transactions of a store of 0.1.0, which does not record a restore. It
+// takes a pruned payment for one transaction, so a pruned list of several makes the others count as foreign.
+func estimateOwnTransactionsV1(records map[string][]byte) (count uint64) {
+	ids := map[string]bool{}
+	for key, data := range records {
+		var order orderV1
+		if strings.HasPrefix(key, usedKeyPrefix) {
+			count++
+		} else if strings.HasPrefix(key, paymentPrefix) {
+			_ = decodeRecord(key, data, &order) // convertRecord reports a damaged record.
+		}
+		cancelledCount := 0
+		for _, row := range order.Rows {
+			if row.Status == orderbook.StatusCancelled {
+				cancelledCount++
+			} else if row.Status.IsFinal() {
+				ids[row.TransactionID] = true
+			}
+		}
+		count += uint64((cancelledCount + rowsPerPacket - 1) / rowsPerPacket)
+	}
+	return count + uint64(len(ids))
 }
 
 // convertRecord returns nil if the record's JSON has not changed.

@@ -186,3 +186,24 @@ func TestPendingTransactionOfVersion1DoesNotRepeatWhatAnUpgradedCopyDid(t *testi
 		})
 	}
 }
+
+// A store of 0.1.0 has only its position in the history, and its own payments.
+func TestStoreOfTheFirstReleaseHoldsAKeyOnlyIfItWasRestored(t *testing.T) {
+	for expected, isRestored := range map[Status]bool{StatusHeld: true, StatusConfirmed: false} {
+		t.Run(string(expected), func(t *testing.T) {
+			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+				n.execute(n.newStoreV1("").sign(0, false, newOutput(2, 100)))
+				n.WaitUntil("the payment executes", settleTimeout, func() bool { return len(n.ListExecuted(0)) == 1 })
+				time.Sleep(slotLength)
+				account, _ := n.State.GetAccount(0)
+				store := n.newStoreV1(fmt.Sprintf(`,"base":%s`, n.newStoreV1("").encodeJSON(account.Sent)))
+				if !isRestored {
+					store.addOrder("earlier", StatusConfirmed, "", newOutput(2, 100))
+				}
+				phone := store.open()
+				phone.pay("invoice", newOutput(2, 100))
+				phone.waitForStatus("invoice", expected, recoveryTimeout)
+			})
+		})
+	}
+}

@@ -51,7 +51,7 @@ func TestEndToEndDoubleTapDoesWhatOneTapDoes(t *testing.T) {
 	reviewList := func() {
 		listCount++
 		p.submitSteps(chromedp.Navigate(url + "list"))
-		first, second := ledger.FormatAccount(2*listCount-1), ledger.FormatAccount(2*listCount)
+		first, second := ledger.FormatAccount(2*listCount), ledger.FormatAccount(2*listCount+1)
 		p.chooseFile(m.writeFile("list.csv", fmt.Sprintf("account,amount\n%s,1\n%s,1\n", first, second)))
 		p.tapOnce("main form button")
 		p.findCentre("#confirm")

@@ -1,0 +1,14 @@
+# A wallet that 0.1.0 had restored paid its predecessor's ID again
+
+**Found by** a language-model tester, on real processes.
+
+**How it showed.** After the upgrade, such a wallet paid `--id invoice-7`, which the lost phone had paid.
+
+**Cause.** Only 0.2.0 recorded a restore, so the whole history of a 0.1.0 store counted as its own.
+
+**Fix.** The conversion counts the store's own transactions, and reads the history as foreign if it is longer.
+
+**Limits.** The count is exact unless the store has pruned or cancelled payments, which are taken for one transaction each. A pruned list of several transactions thus makes the wallet hold
+every ID, as a restored one does. As many payments that were merged and pruned, or cancelled unsigned, as the lost phone made transactions hide the restore. A store that 0.2.0 or 0.3.0 has rewritten is not counted.
+
+**Test.** `TestStoreOfTheFirstReleaseHoldsAKeyOnlyIfItWasRestored`.
