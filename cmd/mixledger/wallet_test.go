@@ -158,7 +158,8 @@ func TestWalletPaysAnIDAndAListOnce(t *testing.T) {
 	shell.requireRefusal("balance", "offline", "Not checked yet")
 
 	shell.writeFile("list.csv", fmt.Sprintf("Title\nAccount;Amount\n%s;5\n%s;7,50\n", shop, ledger.FormatAccount(2)))
-	shell.requireSuccess("pay-list list.csv --id market --wait 0", `header in row 2, accounts from column A "Account"`, "12.50 XTS to 2 accounts")
+	shell.requireRefusal("pay-list list.csv --id market --wait 0", "1 of the 2 accounts", "bread")
+	shell.requireSuccess("pay-list list.csv --id market --repeat --wait 0", `header in row 2, accounts from column A "Account"`, "12.50 XTS to 2 accounts")
 	shell.requireRefusal("pay-list list.csv --wait 0", "already paid", "--repeat")
 	shell.requireSuccess("pay-list list.csv --repeat --id second --wait 0")
 	shell.requireSuccess("cancel second --wait 0", "Not cancelled yet")
