@@ -20,7 +20,7 @@ In 64 Poisson runs with four patterns of outages, 9 phones avoided their entry a
 | A Poisson phone that is offline half of the time loses most probes. | An entry can imitate a short outage when it sees a probe's pair. See the attempt below. | `connection.TestKnownIssueFrequentOutagesMoveAPoissonPhoneOffItsEntry` |
 | Most of a layer drops packets. | The phone sees the same as behind a faulty entry. | `connection.TestKnownIssueMostOfALayerMovesAPhoneOffItsEntry` |
 | A minority excludes an honest validator with the help of a failed path, a flood or delayed blocks. | Not attempted. A higher threshold only needs more failed paths, and would keep a mix that a third cannot reach. | `inprocess.TestKnownIssueMinorityAndOneFailedPathExcludeAnHonestEntry` |
-| A member that is readmitted with its first descriptor has no mix key for two rotations. | Not attempted. | `mixkey.TestKnownIssueReadmittedMemberHasNoMixKey` |
+| A member that was readmitted with its first descriptor had no mix key for two rotations. | Closed: that descriptor is [now refused](bug-retired-vote-key.md), so its expected-failure test was removed. | `inprocess.TestRemovedValidatorErasesItsVoteKey` |
 
 **An attempt for the first row.** A probe whose pair was unacknowledged counted only if one of three random validators answered a status request, which an entry cannot prevent. Of 24 runs of 1,000 slots with four patterns
 of outages, 18 left their entry before, 8 with that rule, and 5 once the entry also retransmitted single replies for 15 s. Acknowledged probes still lost their replies in an outage, which the phone does not notice.
