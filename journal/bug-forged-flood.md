@@ -10,8 +10,6 @@
 
 **Cost.** A round trip during a flood.
 
-**Not attempted.** The item's other floods: TLS handshakes, empty continuation frames, the lead spread, and faulty mesh peers.
-
 **Test.** `phonelink.TestForgedFloodBlocksNeitherStatusRequestsNorLookups`. Without the fix the phone gets no datagram.
 
 **Two amplifications by a faulty validator** (known-mix 13 and 14).
@@ -22,3 +20,13 @@
 | One lookup of a false transition transferred 134 kB | The phone verifies the block proof in the first chunk | One more pairing per long transition | `connection.TestFalseTransitionIsAbandonedAtItsFirstChunk` |
 
 A validator can still append false bytes to the true proof of a change that the phone lacks, since no header holds that change's size. That ends with the first honest answer.
+
+**The item's other floods.**
+
+| how it showed | fix | test |
+|---|---|---|
+| TLS handshakes took 2 Mbit/s outside the egress scheduler | Each connection first waits for 1,400 B of class 7 | `tunnel.TestConnectionsWaitForTheUplink` |
+| Empty continuation frames were charged only their 6 B, and took 0.4 cores | The server charges every frame at its header, in place of the library's three hooks | `tunnel.TestSmallFramesUseUpTheReadRate` |
+| A faulty peer filled the filter of recent initiations, so that each replay of an honest peer's got an answer | One filter per peer | `mesh.TestFloodOfInitiationsDoesNotMultiplyTheAnswersToAReplay` |
+
+While higher classes fill the uplink, a validator accepts only one grant's worth of WebSocket connections per 250 ms. A flood of handshakes still takes up to a fifth of a core, which is its stated limit. One host's effect on the lead spread was not examined.

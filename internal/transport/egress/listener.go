@@ -47,8 +47,7 @@ type pacedConn struct {
 func (c *pacedConn) Write(data []byte) (writtenCount int, err error) {
 	for err == nil && writtenCount < len(data) {
 		if c.creditBytes == 0 {
-			c.scheduler.waitForGrant()
-			c.creditBytes = c.scheduler.grantBytes
+			c.creditBytes = c.scheduler.WaitForGrant()
 		}
 		var count int
 		count, err = c.Conn.Write(data[writtenCount:min(len(data), writtenCount+c.creditBytes)])
@@ -57,8 +56,12 @@ func (c *pacedConn) Write(data []byte) (writtenCount int, err error) {
 	return writtenCount, err
 }
 
-// waitForGrant returns once the pacer has set aside grantBytes, or after maxGrantWait for each waiting stream.
-func (s *Scheduler) waitForGrant() {
+// WaitForGrant returns once the pacer has set aside grantedBytes in ClassSync, or after maxGrantWait for each waiting
+// stream. Without pacing it returns at once.
+func (s *Scheduler) WaitForGrant() (grantedBytes int) {
+	if s.grantBytes == 0 {
+		return minGrantBytes
+	}
 	waitingCount := s.waitingStreamCount.Add(1)
 	defer s.waitingStreamCount.Add(-1)
 	now := time.Now()
@@ -67,6 +70,7 @@ func (s *Scheduler) waitForGrant() {
 	case <-s.grants:
 	case <-time.After(time.Duration(waitingCount) * maxGrantWait):
 	}
+	return s.grantBytes
 }
 
 // grantStream gives one grant to a connection that waits, and returns its size, or 0.

@@ -35,6 +35,8 @@ const (
 	// one initiation get one answer in this time.
 	minResponseInterval = 100 * time.Millisecond
 	maxQueuedHandshakes = 4096
+	// maxRecentInitiations bounds the initiationFilter of each peer.
+	maxRecentInitiations = 1024
 )
 
 // cachingDH answers the static-static exchange of one link, a quarter of each
@@ -70,6 +72,7 @@ type handshakeState struct {
 	answeredInitiation []byte // the initiation of unconfirmed, and its response
 	response           []byte
 	nextResponseTime   instant
+	recentInitiations  initiationFilter
 }
 
 // initiation is a handshake that waits for its response.
@@ -192,7 +195,7 @@ func (m *Mesh) handleInitiation(now instant, datagram udp.Datagram) {
 	}
 	returnPath := p.getReturnPath(datagram)
 	switch {
-	case !m.recentInitiations.add(now, datagram.Data):
+	case !p.recentInitiations.add(now, datagram.Data):
 		m.drops[dropHandshakeLimit]++
 	case p.unconfirmed != nil && bytes.Equal(datagram.Data, p.answeredInitiation):
 		m.queueAnswer(now, p, returnPath, p.response)
@@ -226,8 +229,8 @@ func drawChallenge() uint64 {
 	return binary.BigEndian.Uint64(challenge[:])
 }
 
-// initiationFilter holds the MACs of the authentic initiations of the current minResponseInterval.
-// A limit for each peer would let replays use up the answers.
+// initiationFilter holds the MACs of one peer's authentic initiations of the current minResponseInterval. A limit on
+// their number would let replays use up the answers, and a faulty peer could fill a filter that all share.
 type initiationFilter struct {
 	macs   map[[tagSize]byte]struct{}
 	expiry instant
@@ -240,7 +243,7 @@ func (f *initiationFilter) add(now instant, initiation []byte) bool {
 	}
 	mac := [tagSize]byte(initiation[initiationSize-tagSize:])
 	_, isRepeated := f.macs[mac]
-	if len(f.macs) < maxQueuedHandshakes {
+	if len(f.macs) < maxRecentInitiations {
 		f.macs[mac] = struct{}{}
 	}
 	return !isRepeated

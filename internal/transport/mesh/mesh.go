@@ -97,8 +97,7 @@ type Mesh struct {
 	sizeProbes []*peer
 	handshakes []udp.Datagram // waiting for the scheduler
 
-	recentInitiations initiationFilter
-	budgets           budgets
+	budgets budgets
 
 	nonce      [12]byte
 	plaintext  []byte

@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
@@ -267,5 +268,37 @@ func TestIncompleteMessagesUseBoundedMemory(t *testing.T) {
 		n.nodes[0].Send(1, egress.ClassBulk, true, message)
 		advanceClock(lifetimes[egress.ClassBulk])
 		requireMessages(t, node, message)
+	})
+}
+
+// Node 2 is faulty. It sends distinct initiations of its own, and then replays one of node 0.
+func TestFloodOfInitiationsDoesNotMultiplyTheAnswersToAReplay(t *testing.T) {
+	runNetwork(t, 3, 0, func(t *testing.T, n *testNetwork) {
+		const replayCount = 100
+		captureInitiation := func(id int) udp.Datagram {
+			var initiation udp.Datagram
+			n.setFilter(func(from, to int, data []byte) bool {
+				if from == id && to == 1 && data[0] == typeInitiation {
+					initiation = udp.Datagram{Address: n.roster[id].Address, Data: bytes.Clone(data)}
+				}
+				return true
+			})
+			n.startNode(id, nil).Send(1, egress.ClassMix, true, []byte("message"))
+			advanceClock(time.Second)
+			n.setFilter(nil)
+			return initiation
+		}
+		honest, faulty, responder := captureInitiation(0), captureInitiation(2), n.nodes[1]
+		for index := range uint64(maxQueuedHandshakes) {
+			data := bytes.Clone(faulty.Data[:initiationSize-tagSize])
+			binary.BigEndian.PutUint64(data[challengeOffset:], index)
+			data = append(data, responder.peersByID[2].computeMAC(data)...)
+			responder.HandleDatagrams([]udp.Datagram{{Address: faulty.Address, Data: data}})
+		}
+		dropCount := responder.getDropCount(dropHandshakeLimit)
+		responder.HandleDatagrams(slices.Repeat([]udp.Datagram{honest}, replayCount))
+		if answerCount := replayCount - (responder.getDropCount(dropHandshakeLimit) - dropCount); answerCount != 1 {
+			t.Errorf("%d replays got %d answers, expected 1", replayCount, answerCount)
+		}
 	})
 }

@@ -25,7 +25,7 @@ const (
 	// All connections share another 500 kB/s.
 	sharedByteInterval, sharedBurstTime = 2 * time.Microsecond, 150 * time.Millisecond
 	maxReadBytes                        = 1024
-	// frameCostBytes is added to the size of each message, ping and pong, since an empty one takes as long to process.
+	// frameCostBytes is added to the size of each frame, since an empty one takes as long to process.
 	frameCostBytes = 32
 )
 

@@ -126,7 +126,7 @@ func TestFramesOfAConnectionAreReadAtABoundedRate(t *testing.T) {
 }
 
 // startFrameFlood opens connectionCount connections that send frames without pause until the server closes them, and
-// returns the number of frames that it has read.
+// returns the number of frames that it has read. A nil frame stands for the empty continuations of one message.
 func startFrameFlood(t *testing.T, listener backlogListener, connectionCount int, frame []byte) *atomic.Int64 {
 	const framesPerRecord = 160
 	frameCount := new(atomic.Int64)
@@ -134,6 +134,11 @@ func startFrameFlood(t *testing.T, listener backlogListener, connectionCount int
 		writer, _ := openWebSocket(t, listener)
 		go func() {
 			defer writer.conn.Close()
+			frame := frame
+			if frame == nil {
+				writer.writeRecord(recordData, []byte{0x02, 0x80, 0, 0, 0, 0})
+				frame = []byte{0x00, 0x80, 0, 0, 0, 0}
+			}
 			for writer.writeRecord(recordData, bytes.Repeat(frame, framesPerRecord)) > 0 {
 				frameCount.Add(framesPerRecord)
 			}
@@ -146,10 +151,11 @@ func startFrameFlood(t *testing.T, listener backlogListener, connectionCount int
 func TestSmallFramesUseUpTheReadRate(t *testing.T) {
 	const connectionCount, duration, maxFramesPerSecond = 20, 3 * time.Second, 20_000
 	for name, frame := range map[string][]byte{
-		"control":  append([]byte{0x82, 0x80 + 100}, make([]byte, 4+100)...),
-		"messages": {0x82, 0x80, 0, 0, 0, 0},
-		"pings":    {0x89, 0x80, 0, 0, 0, 0},
-		"pongs":    {0x8a, 0x80, 0, 0, 0, 0},
+		"control":   append([]byte{0x82, 0x80 + 100}, make([]byte, 4+100)...),
+		"messages":  {0x82, 0x80, 0, 0, 0, 0},
+		"pings":     {0x89, 0x80, 0, 0, 0, 0},
+		"pongs":     {0x8a, 0x80, 0, 0, 0, 0},
+		"fragments": nil,
 	} {
 		t.Run(name, func(t *testing.T) {
 			runBacklogServer(t, func(t *testing.T, listener backlogListener) {

@@ -69,11 +69,15 @@ type pacedListener struct {
 	failures  chan error
 	closed    chan struct{}
 	closeOnce sync.Once
+	// waitForUplink is Server.WaitForUplink, and creditBytes the unused part of its results.
+	waitForUplink func() int
+	creditBytes   int
 }
 
-func newPacedListener(listener net.Listener) *pacedListener {
+func newPacedListener(listener net.Listener, waitForUplink func() int) *pacedListener {
 	paced := &pacedListener{
 		Listener: listener, arrivals: make(chan struct{}, 1), failures: make(chan error), closed: make(chan struct{}),
+		waitForUplink: waitForUplink,
 	}
 	go paced.queueConnections()
 	return paced
@@ -105,6 +109,7 @@ func (l *pacedListener) Accept() (net.Conn, error) {
 	time.Sleep(acceptInterval)
 	for {
 		if conn, found := l.waiting.pop(); found {
+			l.reserveSetupBytes()
 			return conn, nil
 		}
 		select {
@@ -115,6 +120,16 @@ func (l *pacedListener) Accept() (net.Conn, error) {
 			return nil, net.ErrClosed
 		}
 	}
+}
+
+func (l *pacedListener) reserveSetupBytes() {
+	if l.waitForUplink == nil {
+		return
+	}
+	for l.creditBytes < setupWriteBytes {
+		l.creditBytes += l.waitForUplink()
+	}
+	l.creditBytes -= setupWriteBytes
 }
 
 func (l *pacedListener) Close() error {

@@ -178,3 +178,26 @@ func TestResponseToAnInvalidRequestHasABoundedSize(t *testing.T) {
 		})
 	}
 }
+
+func TestConnectionsWaitForTheUplink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const grantInterval, connectionsPerGrant, grantCount = 100 * time.Millisecond, 2, 10
+		closed := make(chan struct{})
+		backlog := backlogListener{pipelistener.New(), make(chan net.Conn, 4096), closed}
+		listener := newPacedListener(backlog, func() int {
+			time.Sleep(grantInterval)
+			return connectionsPerGrant * setupWriteBytes
+		})
+		startTime := time.Now()
+		for port := range uint16(grantCount * connectionsPerGrant) {
+			backlog.dial(netip.AddrPortFrom(floodHost, port+1))
+			_ = requireValue(listener.Accept()).Close()
+		}
+		expected := grantCount * (grantInterval + connectionsPerGrant*acceptInterval)
+		if elapsed := time.Since(startTime); elapsed != expected {
+			t.Errorf("the connections took %v, expected %v", elapsed, expected)
+		}
+		close(closed)
+		_ = listener.Close()
+	})
+}

@@ -48,6 +48,9 @@ func IsAddress(address netip.AddrPort) bool { return virtualPrefix.Contains(addr
 type Server struct {
 	// BlockInterval, if set before the first connection, extends the idle timeout on a network with long slots.
 	BlockInterval time.Duration
+	// WaitForUplink, if set before Serve, returns a number of bytes once the uplink has them to spare. The setup of each
+	// connection waits for its share.
+	WaitForUplink func() (grantedBytes int)
 
 	receive  func(udp.Datagram)
 	hostSeed maphash.Seed
@@ -101,7 +104,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	// Without session tickets, TLS links no two connections of a phone.
 	config := &tls.Config{Certificates: []tls.Certificate{certificate}, CurvePreferences: keyExchanges, SessionTicketsDisabled: true}
-	err = server.Serve(tls.NewListener(&limitedListener{Listener: newPacedListener(listener)}, config))
+	err = server.Serve(tls.NewListener(&limitedListener{Listener: newPacedListener(listener, s.WaitForUplink)}, config))
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
@@ -118,27 +121,14 @@ func createCertificate() (tls.Certificate, error) {
 	return tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key}, err
 }
 
-// headerOnlyResponse discards the body, in which an error would quote the request at several times its size.
-type headerOnlyResponse struct{ http.ResponseWriter }
-
-func (headerOnlyResponse) Write(data []byte) (int, error) { return len(data), nil }
-
-func (r headerOnlyResponse) Unwrap() http.ResponseWriter { return r.ResponseWriter }
-
 func (s *Server) handleConnection(response http.ResponseWriter, request *http.Request) {
 	if request.URL.Path != urlPath {
 		response.WriteHeader(http.StatusNotFound)
 		return
 	}
 	limited, _ := request.Context().Value(limitedConnKey{}).(*limitedConn)
-	options := &websocket.AcceptOptions{
-		OnPingReceived: func(context.Context, []byte) bool {
-			limited.chargeFrame()
-			return false
-		},
-		OnPongReceived: func(context.Context, []byte) { limited.chargeFrame() },
-	}
-	conn, err := websocket.Accept(headerOnlyResponse{response}, request, options)
+	options := &websocket.AcceptOptions{OnPingReceived: func(context.Context, []byte) bool { return false }}
+	conn, err := websocket.Accept(meteredResponse{response, limited.chargeFrame}, request, options)
 	if err != nil {
 		return // Accept has answered.
 	}
@@ -149,7 +139,6 @@ func (s *Server) handleConnection(response http.ResponseWriter, request *http.Re
 	address := s.addConnection(connection, parseSource(request.RemoteAddr))
 	connection.run(ctx, conn, s.BlockInterval, func(data []byte) {
 		s.receive(udp.Datagram{Address: address, Data: data})
-		limited.chargeFrame()
 	})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
