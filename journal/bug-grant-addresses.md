@@ -18,7 +18,8 @@ and their number would mark the phone.
 
 **Other values that could be unique.** The account number only enters requests. The invitation's role proof is verified and then discarded. The token certificate remains: a token
 authority can certify one key and expiry per person, which the entry then sees. A phone cannot detect that without a list of certificates on the chain, and was not given one in this round
-(`client.TestKnownIssueTokenAuthorityCanMarkOnePhone`).
+(`client.TestKnownIssueTokenAuthorityCanMarkOnePhone`). That list was not built. It needs an office transaction for each period, and voids every earlier invitation. It would also only narrow
+the leak: renewal needs two periods that overlap, and the authority can give the later one to a single person first.
 
 **Tests.** `client.TestGrantDoesNotAffectDestinations` fails in all three cases without the fix. `TestOnlyCertifiedRostersAreImported` covers the replacement.
 
