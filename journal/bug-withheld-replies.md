@@ -33,7 +33,7 @@ exit, one of three, had dropped the request kept 30 outcomes for 17 to 142 slots
 **What failed first.** A check after an entry that forwarded nothing cost the first slot at the next entry (`TestSickEntryCostsItsPhonesAtMostThreeSlots`). Checks now need a loss without a known cause.
 
 **Cost.** A payment that meets three losses in a row waits about two more slots. A middle's key shows the pinned exit, and so which packet of a pair is the probe, until one probe is answered. An entry that uses this
-with a third of the middles held the last of 12 phones for 76 slots, not 36.
+with a third of the middles held the last of 12 phones for 76, 91 and 140 slots in three runs, not 36. With a third of the exits too, 108 phones in nine runs all had their answer within 216 slots.
 
 **Tests.** `history.TestWithheldRepliesDoNotLinkOnePayment`, `connection.TestEntryAndExitsCannotWithholdAnOutcome` and `TestUnansweredRequestReachesFewExitsAndOneRecipientPerLayer` fail without the fix. The last replaces a test
 that demanded fresh exits; `TestFailedExitDoesNotStallRequests` now covers that stall.

@@ -52,7 +52,7 @@ Each `bug-*.md` has the reasons. docs/performance.md has the alternating runs of
 
 - Send delay: 200 ms more on the phone link's round trip, so 0.1 to 0.5 s more latency (calculated; the benchmark's phones do not have it). Links with an RTT of 0.5 to 0.7 s now send shards. A one-CPU wallet pauses for 120 ms twice a slot.
 - No alternative mixes: with 2 of 8 middles or exits cut off, the simulated p99 is 19.2 to 19.5 s, not 12 s. Droppers are not bypassed; with 4 + 4 and 5 + 5 of 12 + 12, 1 and 3 of 12 phones left an honest entry within an hour (before: none).
-- Pinned exits: after three unanswered packets, half of those without a probe carry no request. No more data. An entry with the keys of a third of the middles held the last of 12 phones for 76 slots, not 36.
+- Pinned exits: after three unanswered packets, half of those without a probe carry no request. No more data. An entry with the keys of a third of the middles held the last of 12 phones for 76 to 140 slots (three runs), not 36.
 - Fork check: about 1 kB more in each commit of an answer. The first balance after a carried sale also reads the incoming payments. A forked wallet must be restored into a new store.
 - New WebSocket connections wait while blocks and replies fill the uplink. Beyond a third of loss between two mixes, lost replies are repaired only after timeouts.
 - Repeated headers: one more after a lost one; under `poisson`, in about a third of the slots.
