@@ -74,3 +74,12 @@ now saved 0.75 s after a change, if the height is still open. A vote that is you
 network, which nobody can witness; a lock on it is in its holder's signing state at once. Only the next height's votes are saved: a
 vote of another chain, far above the tip, would otherwise keep its signer stale after the recovery from a fork. **Cost:** at most one fsync
 in 0.75 s. `TestPowerLossOnAllKeepsTheWitnessesOfAnOpenHeight`.
+
+## Backups from before the upgrade
+
+A language-model tester unpacked archives of 0.3.0, which have no origin files, approved the upgrade again and reverted a payment. An archive
+restores the modification time, so such a signing file was modified before it was created, and now marks a copy
+(`TestArchiveOfAnEarlierReleaseIsACopy`). A plain `cp` leaves the files of a validator that has just stopped. Counting every earlier
+directory as a copy would make `--disk-is-current` routine in each upgrade, so that case stays open
+(`TestKnownIssueCopyOfAnEarlierReleaseWithNewTimesIsNotDetected`). The same tester restored backups into new directories and ran the guide's
+`chown -R`; the recorded `keys/unused` now exposes that (`TestBackupInANewDirectoryIsACopy`).

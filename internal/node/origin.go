@@ -20,7 +20,7 @@ import (
 
 const (
 	// originFile identifies the signing state, or unusedMarkerFile before there is one. An earlier release's directory has neither it nor
-	// originMarkerFile, and counts as the original.
+	// originMarkerFile, so only hasRestoredSigningFile applies to it.
 	originFile = KeysDirectory + "/origin"
 	// originMarkerFile identifies itself, and a new file replaces it after each block. A restore over the old files
 	// therefore writes the identity of an earlier file into it.
@@ -78,10 +78,26 @@ func DetectCopy(directory string) bool {
 	}
 	marker, markerErr := readOriginFile[originMarker](directory, originMarkerFile)
 	if errors.Is(markerErr, fs.ErrNotExist) {
-		return record.HasMarker || recordErr != nil && !errors.Is(recordErr, fs.ErrNotExist)
+		if errors.Is(recordErr, fs.ErrNotExist) {
+			return hasRestoredSigningFile(directory)
+		}
+		return record.HasMarker || recordErr != nil
 	}
 	identity, _ := readFileIdentity(filepath.Join(directory, originMarkerFile)) // It is zero where it is unsupported.
 	return recordErr != nil || markerErr != nil || marker.Self != identity
+}
+
+// hasRestoredSigningFile reports whether a signing file was last modified before its creation. It has then been copied
+// with its times, and the validator has not voted since.
+func hasRestoredSigningFile(directory string) bool {
+	for _, name := range [...]string{signer.FileName + ".0", signer.FileName + ".1"} {
+		path := filepath.Join(directory, DataDirectory, name)
+		identity, identityErr := readFileIdentity(path)
+		if info, err := os.Stat(path); err == nil && identityErr == nil && info.ModTime().UnixNano() < identity.BirthTime {
+			return true
+		}
+	}
+	return false
 }
 
 // readMinSigningHeight returns originMarker.SigningHeight, or 0 if there is no readable marker.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
@@ -141,5 +142,46 @@ func TestKeysFromBeforeTheInstallationAreACopy(t *testing.T) {
 	restoreFile(t, directory, backup, "keys/unused")
 	if requireFixtureStep(t, "install again", installFixtureGenesis(directory)); !DetectCopy(directory) {
 		t.Error("the new signing state of used keys counts as the original")
+	}
+}
+
+// createEarlierDirectory returns a node directory without origin files, as an earlier release leaves it.
+func createEarlierDirectory(t *testing.T) string {
+	directory := initTestDirectory(t)
+	requireFixtureStep(t, "install", installFixtureGenesis(directory))
+	requireFixtureStep(t, "remove", errors.Join(os.Remove(filepath.Join(directory, originFile)), os.Remove(filepath.Join(directory, originMarkerFile))))
+	return directory
+}
+
+func TestArchiveOfAnEarlierReleaseIsACopy(t *testing.T) {
+	const name = "data/signing.1"
+	directory := createEarlierDirectory(t)
+	info, err := os.Stat(filepath.Join(directory, name))
+	time.Sleep(clockTick)
+	restored := copyFixture(t, directory)
+	requireFixtureStep(t, "stat", err)
+	requireFixtureStep(t, "restore the times", os.Chtimes(filepath.Join(restored, name), info.ModTime(), info.ModTime()))
+	if DetectCopy(directory) || !DetectCopy(restored) {
+		t.Errorf("DetectCopy is %v for the original, and %v for its copy", DetectCopy(directory), DetectCopy(restored))
+	}
+}
+
+func TestKnownIssueCopyOfAnEarlierReleaseWithNewTimesIsNotDetected(t *testing.T) {
+	var violation error
+	if !DetectCopy(copyFixture(t, createEarlierDirectory(t))) {
+		violation = errors.New("the copy counts as the original")
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+func TestBackupInANewDirectoryIsACopy(t *testing.T) {
+	backup, directory := createEarlierDirectory(t), initTestDirectory(t)
+	restoreFile(t, directory, backup, "keys/identity.json")
+	restoreFile(t, directory, backup, DataDirectory)
+	lock, err := lockDirectory(directory)
+	requireFixtureStep(t, "lock", err)
+	defer lock.Close()
+	if !DetectCopy(directory) {
+		t.Error("the restored data counts as the original")
 	}
 }
