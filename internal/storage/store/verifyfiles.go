@@ -14,6 +14,9 @@ import (
 // rereadDelay lets a write end that a failed read may have overlapped.
 const rereadDelay = 100 * time.Millisecond
 
+// errEmptyFile is no damage, since files are created empty.
+var errEmptyFile = errors.New("file is empty")
+
 // VerifyFiles checks the snapshots, state files and keyed logs in fs, and passes one line for each to report. The error
 // matches ErrCorrupt if any is damaged. A validator may be using fs.
 func VerifyFiles(fs vfs.FS, report func(line string)) error {
@@ -29,9 +32,12 @@ func VerifyFiles(fs vfs.FS, report func(line string)) error {
 			time.Sleep(rereadDelay)
 			err = verify()
 		}
-		if err == nil {
+		switch {
+		case err == nil:
 			report(name + ": intact")
-		} else if !errors.Is(err, iofs.ErrNotExist) && !errors.Is(err, ErrNotFound) { // The validator has deleted it.
+		case errors.Is(err, errEmptyFile):
+			report(name + ": empty")
+		case !errors.Is(err, iofs.ErrNotExist) && !errors.Is(err, ErrNotFound): // The validator has deleted it.
 			report(fmt.Sprintf("%s: damaged: %v", name, err))
 			damagedCount++
 		}
@@ -53,20 +59,35 @@ func VerifyFiles(fs vfs.FS, report func(line string)) error {
 	return nil
 }
 
+// verifyStateCopies also requires the other file of the StateFile, once both have been written.
 func verifyStateCopies(fs vfs.FS, name string) error {
 	data, err := vfs.ReadFile(fs, name)
 	size := int64(len(data))
+	if err == nil && size == 0 {
+		return errEmptyFile
+	}
+	var stored frame
 	for _, offset := range [...]int64{0, size / 2} {
-		if err == nil && size > 0 {
-			_, err = readFrame(bytes.NewReader(data), kindState, offset, size)
+		if err == nil {
+			stored, err = readFrame(bytes.NewReader(data), kindState, offset, size)
 		}
 	}
-	return err
+	if err != nil || stored.key <= 1 {
+		return err
+	}
+	otherName := fmt.Sprint(name[:len(name)-1], (stored.key+1)%2)
+	if other, _ := vfs.ReadFile(fs, otherName); len(other) == 0 {
+		return fmt.Errorf("%s is missing or empty, and may have held a later value: %w", otherName, ErrCorrupt)
+	}
+	return nil
 }
 
 // verifyKeyedEntries also reports a torn tail, which it cannot tell from damage to the last entry.
 func verifyKeyedEntries(fs vfs.FS, name string) error {
 	data, err := vfs.ReadFile(fs, name)
+	if err == nil && len(data) == 0 {
+		return errEmptyFile
+	}
 	var entry frame
 	for offset, size := int64(0), int64(len(data)); err == nil && offset < size; offset += entry.getSize() {
 		entry, err = readFrame(bytes.NewReader(data), kindKeyed, offset, size)

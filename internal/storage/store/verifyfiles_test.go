@@ -23,8 +23,21 @@ func TestVerifyFilesNamesEachDamagedFile(t *testing.T) {
 		damaged, output := memory.Clone(), ""
 		damaged.FlipBit(name, 8*frameHeaderSize)
 		requireErrorIs(t, VerifyFiles(damaged, func(line string) { output += line + "\n" }), ErrCorrupt)
-		if !strings.Contains(output, name+": damaged") || strings.Count(output, ": intact") != 3 {
+		if !strings.Contains(output, name+": damaged") || strings.Count(output, ": intact") != 2 || !strings.Contains(output, "signing.0: empty") {
 			t.Errorf("damage to %s gives:\n%s", name, output)
 		}
+	}
+}
+
+func TestVerifyFilesReportsALostHalfOfAStateFile(t *testing.T) {
+	memory := vfs.NewMemory()
+	state, err := OpenStateFile(memory, "signing")
+	requireNoError(t, err)
+	requireNoError(t, errors.Join(state.Save([]byte{1}), state.Save([]byte{2}), state.Save([]byte{3}), VerifyFiles(memory, func(string) {})))
+	for _, name := range []string{"signing.0", "signing.1"} {
+		emptied, removed := memory.Clone(), memory.Clone()
+		requireNoError(t, errors.Join(vfs.WriteFileAtomic(emptied, name), removed.Remove(name)))
+		requireErrorIs(t, VerifyFiles(emptied, func(string) {}), ErrCorrupt)
+		requireErrorIs(t, VerifyFiles(removed, func(string) {}), ErrCorrupt)
 	}
 }

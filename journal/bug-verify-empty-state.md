@@ -1,0 +1,10 @@
+# `storage verify` called an emptied signing state intact
+
+**Found** by a language-model tester: with `signing.1` emptied it exited 0, and the validator then counted as a lost disk.
+
+**Cause.** It checked each file alone, and skipped empty ones.
+
+**Fix.** A state file after its second save needs its other half, as at a start. Any other empty file is shown as `empty`, not `intact`, and
+is no error: a new or wiped validator has such files too.
+
+**Test.** `TestVerifyFilesReportsALostHalfOfAStateFile`.
