@@ -119,6 +119,8 @@ type Status struct {
 	Disk string `json:"disk"`
 	// DiskIsCopy reports that an unchecked disk is known to be a copy.
 	DiskIsCopy bool `json:"disk_is_copy,omitempty"`
+	// LacksIntactThird reports that too many disks are stale or unconfirmed copies for a restart to complete.
+	LacksIntactThird bool `json:"lacks_intact_third,omitempty"`
 	// Forked reports that the roster has certified two chains. The validator abstains until a restart.
 	Forked bool `json:"forked,omitempty"`
 	// SigningHeight is the height of the signing state.

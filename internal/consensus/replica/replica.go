@@ -158,7 +158,8 @@ func (r *Replica) GetStatus() Status {
 	return Status{
 		Height: tip.proof.Header.Height, Round: int32(round.number),
 		CaughtUp: r.guard.isCaughtUp(), Abstaining: !r.guard.maySign(), Disk: r.guard.signer.GetDiskState().String(),
-		DiskIsCopy: r.guard.signer.IsUnconfirmedCopy(), Forked: r.guard.isForked(), SigningHeight: r.guard.signer.GetRecord().Height,
+		DiskIsCopy: r.guard.signer.IsUnconfirmedCopy(), Forked: r.guard.isForked(),
+		LacksIntactThird: r.guard.signer.LacksIntactThird(), SigningHeight: r.guard.signer.GetRecord().Height,
 		Voters: voters, VotingStake: tip.roster.SumStake(voters), VotingClaimants: r.peers.listVoters(),
 		RestartApprovers: r.current.listEntered(chain.RestartRound + 1),
 		Member:           tip.self != noValidator, ID: tip.self, NextProposer: round.proposerID,

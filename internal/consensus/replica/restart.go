@@ -48,6 +48,10 @@ func (r *Replica) approveRestart(now time.Time, height uint64, isAttested bool) 
 		return fmt.Errorf("restart is complete: block %d is a restart block", h.roster.RestartHeight)
 	case height == 0 || height > h.height || h.height-height >= signer.ApprovalSpan:
 		return fmt.Errorf("restart is for height %d, but this validator's next height is %d", height, h.height)
+	case h.roster.Format < chain.CurrentFormat && r.guard.signer.LacksIntactThird() && !r.guard.signer.IsUnconfirmedCopy():
+		// An approval would also make the signing state unreadable for the release that can still finish its own restart.
+		return errors.New("the upgrade cannot complete, since over two-thirds of the stake is on lost disks or unconfirmed copies, or has signed " +
+			"an unfinished restart of 0.2.0; have the copies approve first, or finish that restart with 0.2.0")
 	case isAttested:
 		r.guard.signer.AttestDisk()
 	case r.guard.signer.IsUnconfirmedCopy():

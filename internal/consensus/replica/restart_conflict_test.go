@@ -233,3 +233,28 @@ func TestApprovalsOfThePreviousReleaseCountAsLostVotes(t *testing.T) {
 		}
 	}
 }
+
+func TestUpgradeWithoutAnIntactThirdIsRefused(t *testing.T) {
+	approval, err := os.ReadFile("testdata/format2-restart.bin")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, hasSigned := range []bool{false, true} {
+		n := startNetwork(t, 4, func(n *testNetwork) { n.genesis.Format = chain.Format2 })
+		if hasSigned {
+			n.requireNoError(vfs.WriteFileAtomic(n.nodes[0].fs, approvalFileNameV2, approval))
+		}
+		takeBackups(n.nodes[:2]...)()
+		n.haltByWiping(n.nodes[2:]...)
+		if actual := n.nodes[1].GetStatus().LacksIntactThird; actual != hasSigned {
+			t.Fatalf("LacksIntactThird is %v, expected %v", actual, hasSigned)
+		}
+		if hasSigned {
+			n.requireRefusal(n.nodes[1].ApproveRestart(n.now, 1), "cannot complete")
+			n.requireRefusal(n.nodes[1].AttestAndApproveRestart(n.now, 1), "cannot complete")
+		} else {
+			n.approveRestart(n.nodes...)
+			n.runToHeight(2, time.Minute)
+		}
+	}
+}

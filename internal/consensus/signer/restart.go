@@ -31,6 +31,16 @@ func (s *Signer) IsUnconfirmedCopy() bool {
 	return s.config.IsCopy && s.GetDiskState() == protocol.DiskUnchecked
 }
 
+// LacksIntactThird reports whether members with over two-thirds of the stake are stale or unconfirmed copies, by their
+// latest replies. No restart can then complete.
+func (s *Signer) LacksIntactThird() bool {
+	roster, stale := s.tip.Roster, s.listStalePeers()
+	if self, isMember := roster.FindVoteKey(s.state.key); isMember && (s.IsStale() || s.IsUnconfirmedCopy()) {
+		stale.Set(self)
+	}
+	return s.GetDiskState() != protocol.DiskTrusted && roster.IsQuorum(roster.SumStake(stale))
+}
+
 // hasCompletedRestart reports whether the tip is a restart block that the operator of this process has approved.
 func (s *Signer) hasCompletedRestart() bool {
 	return s.hasOperatorApproval && s.tip.Roster.RestartHeight == s.tip.Height && s.isApprovedAt(s.tip.Height)

@@ -41,6 +41,9 @@ func (a Admin) DescribeRestart(ctx context.Context) (string, error) {
 	after.Format, after.Parameters = chain.CurrentFormat, roster.Parameters.FitToBlockInterval()
 	text.WriteString(describeProtocolChange(roster, &after))
 	fmt.Fprintf(&text, "this validator's disk: %s\n", status.Replica.Disk)
+	if status.Replica.LacksIntactThird {
+		text.WriteString("a restart cannot complete yet: over two-thirds of the stake is on lost disks or unconfirmed copies\n")
+	}
 	if status.Replica.Forked {
 		text.WriteString("the chain has forked: approve only once the operators have agreed which chain holds the confirmed payments\n")
 	}
