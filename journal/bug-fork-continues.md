@@ -6,6 +6,11 @@
 block and may be at any height. It then abstains instead of exiting: it can repeat the evidence, show it in its status and take its operator's
 approval of a restart. That restart starts a new roster epoch, so no file has to be deleted and the evidence cannot be replayed.
 
+**Recovery.** Another language-model tester followed the guide, and could resume only the chain that lacked the payments: a quorum had certified
+it, so the first chain always had under a third intact. To the protocol that is a loss of disks which may hide a block, and here the operators
+want to drop those blocks. Only they can say so, with `--abandon-other-chain`. Requiring evidence for that flag would exclude the forks below.
+`TestOperatorsResumeTheChainOfOneValidatorAfterAFork`.
+
 **Open.** Evidence of an earlier roster is ignored (`TestKnownIssueForkBeforeARosterChangeHaltsNoOtherValidator`). Retired keys could forge
 it, and anybody could halt a recovered network again with the old evidence. Checking old precommits against the current stakes is unsound:
 those of two rounds can both become quorums after a change of stake.

@@ -28,6 +28,8 @@ type restartApproveCommand struct {
 	runningValidator
 	Height        uint64 `arg:"" help:"The restart height on which the operators have agreed; see restart show."`
 	DiskIsCurrent bool   `help:"State that data/ is the one with which these keys last ran, and not a backup or snapshot. A false statement can revert confirmed payments."`
+
+	AbandonOtherChain bool `help:"Only after a fork: continue the chain in data/, whatever else these keys have signed. It reverts every payment that this chain lacks."`
 }
 
 func (c *restartApproveCommand) Run(ctx context.Context) error {
@@ -35,7 +37,7 @@ func (c *restartApproveCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	admin.AttestsDisk = c.DiskIsCurrent
+	admin.AttestsDisk, admin.AbandonsOtherChain = c.DiskIsCurrent, c.AbandonOtherChain
 	if err := admin.ApproveRestart(ctx, c.Height); err != nil {
 		return err
 	}

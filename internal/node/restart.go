@@ -15,6 +15,8 @@ type RestartRequest struct {
 	Height uint64 `json:"height"`
 	// DiskIsCurrent is the operator's statement that the data directory holds every vote of its key.
 	DiskIsCurrent bool `json:"disk_is_current,omitempty"`
+	// AbandonsOtherChain is the operators' decision to continue the stored chain after a fork.
+	AbandonsOtherChain bool `json:"abandons_other_chain,omitempty"`
 	// Authorization is the validator's own signature of BuildSignBytes, because any local user can reach the server.
 	Authorization chain.Signature `json:"authorization"`
 }
@@ -24,6 +26,9 @@ func (r *RestartRequest) BuildSignBytes(chainID chain.Hash) []byte {
 	content := binary.AppendUvarint(nil, r.Height)
 	if r.DiskIsCurrent {
 		content = append(content, 1)
+	}
+	if r.AbandonsOtherChain {
+		content = append(content, 2)
 	}
 	return chain.BuildSignBytes(chainID, "restart request", content)
 }
@@ -44,7 +49,9 @@ func (n *Node) approveRestart(request *http.Request) error {
 		return errors.New("request is not signed with this validator's vote key")
 	}
 	approve := n.replica.ApproveRestart
-	if arguments.DiskIsCurrent {
+	if arguments.AbandonsOtherChain {
+		approve = n.replica.ApproveRestartAfterFork
+	} else if arguments.DiskIsCurrent {
 		approve = n.replica.AttestAndApproveRestart
 	}
 	done := make(chan error, 1)

@@ -189,3 +189,28 @@ func TestFalseForkEvidenceHaltsNobody(t *testing.T) {
 		t.Fatal("true evidence is refused")
 	}
 }
+
+// The three others have certified another chain, so the one to keep has only a quarter of the stake intact.
+func TestOperatorsResumeTheChainOfOneValidatorAfterAFork(t *testing.T) {
+	n, node := startForkedNetwork(t, 5)
+	node.start()
+	n.requireForkReport(node)
+	n.deliveries, n.hashes, node.isFailureExpected = nil, map[uint64]chain.Hash{}, false
+	clear(n.votes)
+	for _, other := range n.nodes[:3] {
+		other.restartWith(vfs.NewMemory())
+	}
+	node.start()
+	expected := node.store.proof.Header.Hash()
+	n.runToHeight(3, time.Minute)
+	for _, approve := range []func(*Replica, time.Time, uint64) error{(*Replica).AttestAndApproveRestart, (*Replica).ApproveRestartAfterFork} {
+		n.requireHalted()
+		for _, member := range n.nodes {
+			n.requireNoError(approve(member.Replica, n.now, 4))
+		}
+	}
+	n.requireResumed()
+	if actual := n.nodes[0].readBlock(3).Proof.Header.Hash(); actual != expected {
+		t.Fatalf("block 3 is %s, expected %s", actual, expected)
+	}
+}

@@ -27,16 +27,22 @@ var ErrUnconfirmedCopy = errors.New("the node directory is a copy that no peers 
 // ApproveRestart makes the validator leave the ordinary rounds, and vote for a restart at height or shortly after it.
 // Repeating it is safe. An error is a refusal and leaves the replica running, unless the disk has failed.
 func (r *Replica) ApproveRestart(now time.Time, height uint64) error {
-	return r.approveRestart(now, height, false)
+	return r.approveRestart(now, height, nil)
 }
 
 // AttestAndApproveRestart is ApproveRestart with the operator's statement that the disk holds every vote of its key.
 // An unchecked disk then counts as intact.
 func (r *Replica) AttestAndApproveRestart(now time.Time, height uint64) error {
-	return r.approveRestart(now, height, true)
+	return r.approveRestart(now, height, r.guard.signer.AttestDisk)
 }
 
-func (r *Replica) approveRestart(now time.Time, height uint64, isAttested bool) error {
+// ApproveRestartAfterFork is ApproveRestart with the operators' decision to continue the stored chain and abandon every
+// other. A stale disk then counts as intact, which reverts any later block that only lost disks knew.
+func (r *Replica) ApproveRestartAfterFork(now time.Time, height uint64) error {
+	return r.approveRestart(now, height, r.guard.signer.AbandonLostVotes)
+}
+
+func (r *Replica) approveRestart(now time.Time, height uint64, attest func()) error {
 	r.setTime(now)
 	h := r.current
 	switch {
@@ -52,8 +58,8 @@ func (r *Replica) approveRestart(now time.Time, height uint64, isAttested bool) 
 		// An approval would also make the signing state unreadable for the release that can still finish its own restart.
 		return errors.New("the upgrade cannot complete, since over two-thirds of the stake is on lost disks or unconfirmed copies, or has signed " +
 			"an unfinished restart of 0.2.0; have the copies approve first, or finish that restart with 0.2.0")
-	case isAttested:
-		r.guard.signer.AttestDisk()
+	case attest != nil:
+		attest()
 	case r.guard.signer.IsUnconfirmedCopy():
 		return ErrUnconfirmedCopy
 	}

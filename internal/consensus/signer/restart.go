@@ -26,6 +26,16 @@ func (s *Signer) ApproveRestart(height uint64) {
 // AttestDisk makes an unchecked disk intact for the life of the process, on the word of its operator.
 func (s *Signer) AttestDisk() { s.isAttested = true }
 
+// AbandonLostVotes is AttestDisk for any disk: its operator declares that the votes which it lacks belong to an abandoned
+// chain. Call Update afterwards.
+func (s *Signer) AbandonLostVotes() {
+	if s.AttestDisk(); s.state.isStale {
+		s.config.Logger.Warn("the operator has abandoned the lost votes of this key", "height", s.tip.Height)
+		s.advanceRecord()
+		s.state.isStale, s.state.witnessedHeight, s.isDirty = false, 0, true
+	}
+}
+
 // IsUnconfirmedCopy reports whether the disk is unchecked and known to be a copy.
 func (s *Signer) IsUnconfirmedCopy() bool {
 	return s.config.IsCopy && s.GetDiskState() == protocol.DiskUnchecked

@@ -20,7 +20,7 @@ func (a Admin) ApproveRestart(ctx context.Context, height uint64) error {
 	if err := cmp.Or(statusErr, keyErr); err != nil {
 		return err
 	}
-	request := node.RestartRequest{Height: height, DiskIsCurrent: a.AttestsDisk}
+	request := node.RestartRequest{Height: height, DiskIsCurrent: a.AttestsDisk, AbandonsOtherChain: a.AbandonsOtherChain}
 	request.Authorization = key.Sign(request.BuildSignBytes(status.ChainID))
 	return a.call(ctx, http.MethodPost, "/restart", request, new(string))
 }
