@@ -23,9 +23,16 @@ func (w connectedWallet) HandleAnswer(number uint64, answer []byte) error {
 	return w.handleAnswer(number, answer)
 }
 
-func (w connectedWallet) AwaitsHeader() bool { return w.awaitsHeader.Load() }
+func (w connectedWallet) AwaitsHeader() bool {
+	return w.awaitsHeader.Load() || !w.hasCheckedClock.Load()
+}
 
-func (w connectedWallet) HandleHeader() error { return w.retryAnswers() }
+func (w connectedWallet) HandleHeader() error {
+	if !w.hasCheckedClock.Swap(true) {
+		w.storeClockLag()
+	}
+	return w.retryAnswers()
+}
 
 func (w connectedWallet) SaveDirectory(state []byte) { w.saveDirectory(state) }
 

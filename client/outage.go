@@ -24,14 +24,30 @@ const (
 func (w *wallet) loadOnlineTime() {
 	account := &w.account
 	if account.OnlineAt.IsZero() || !account.HasLostLink && !slices.ContainsFunc(w.book.Orders, w.mayBeUnsent) {
-		if w.packets.earlierOutage = maxSpread; !account.OnlineNetworkTime.IsZero() {
-			w.packets.earlierOutage = readWallClock(w.config).Sub(account.OnlineAt).Abs()
+		if !account.OnlineNetworkTime.IsZero() {
+			account.EarlierOnlineAt = account.OnlineAt
+		}
+		if w.packets.earlierOutage = maxSpread; !account.EarlierOnlineAt.IsZero() {
+			w.packets.earlierOutage = readWallClock(w.config).Sub(account.EarlierOnlineAt).Abs()
 		}
 		account.OnlineAt, account.OnlineHeight, account.OnlineNetworkTime = readWallClock(w.config), 0, time.Time{}
 	} else if account.OnlineNetworkTime.IsZero() {
-		account.OnlineNetworkTime = account.OnlineAt // A clock that is merely slow cannot be told from one that stopped.
+		// Without a known lag, a clock that is merely slow cannot be told from one that stopped.
+		account.OnlineNetworkTime = account.OnlineAt.Add(account.ClockLag)
 	}
 	w.packets.connectedAt = time.Now()
+}
+
+// storeClockLag runs at the first header, since the app may be closed before its first packet.
+func (w *wallet) storeClockLag() {
+	w.mutex.Lock()
+	defer w.unlock()
+	lag := clampTime(w.link.GetNetworkTime()).Sub(readWallClock(w.config))
+	if w.failure == nil && w.link.IsConnected() && lag > w.account.ClockLag && lag-w.account.ClockLag > maxConnectTime {
+		w.account.ClockLag = lag
+		w.stageAccount()
+		_ = w.commit() // Recorded in w.failure.
+	}
 }
 
 // measureOutageAcrossOpen returns 0 unless the wallet was opened without a link and this is its first connected packet.
@@ -90,6 +106,7 @@ func (w *wallet) advanceOnlineTime(height uint64) {
 	}
 	wasInOutage, spreadCount := outage > maxBriefOutage, min(outage, maxSpread)/interval
 	w.account.OnlineAt, w.account.OnlineHeight, w.account.OnlineNetworkTime = now, height, networkTime
+	w.account.ClockLag = max(0, networkTime.Sub(now))
 	w.packets.connectedAt, w.packets.hasConnected = time.Now(), true
 	book.OnlineCount++
 	if wasInOutage {

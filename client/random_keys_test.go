@@ -25,9 +25,14 @@ func (n *testNetwork) countCredits() map[ledger.Output]int {
 
 // Copies take turns, and enter again under another key the lists that the ledger has paid. The amount identifies a list.
 // No row may be paid twice, and every list must become final or held.
-func TestRandomListsWithRandomKeys(t *testing.T) {
-	const operationCount = 30 // keeps the account below 64 transactions
-	for seed := *randomFirstSeed; seed < *randomFirstSeed+*randomSeedCount; seed++ {
+func TestRandomListsWithRandomKeys(t *testing.T) { runListsWithRandomKeys(t, 30, *randomSeedCount) }
+
+func TestRandomListsWithRandomKeysBeyond64Transactions(t *testing.T) {
+	runListsWithRandomKeys(t, 250, max(1, *randomSeedCount/8))
+}
+
+func runListsWithRandomKeys(t *testing.T, operationCount int, seedCount uint64) {
+	for seed := *randomFirstSeed; seed < *randomFirstSeed+seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 				random, phone := rand.New(rand.NewPCG(seed, 0)), n.connectPhone(0, lossless)
@@ -44,7 +49,7 @@ func TestRandomListsWithRandomKeys(t *testing.T) {
 						_, err := phone.Pay(Order{Key: key, Outputs: buildList(2, amount), HasRandomKey: true})
 						n.Require(err)
 					case operation < 7: // The unused sequence number lets an older copy's transaction execute.
-						_, err := phone.SignCode(Order{Key: key, Outputs: []Output{newOutput(1, operationCount+1)}, IsKeyNew: true}, "")
+						_, err := phone.SignCode(Order{Key: key, Outputs: []Output{newOutput(1, uint64(operationCount)+1)}, IsKeyNew: true}, "")
 						n.Require(err)
 					case operation < 8:
 						backups = append(backups, phone.copyStore())

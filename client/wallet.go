@@ -28,7 +28,9 @@ type wallet struct {
 	link   link
 	// awaitsHeader tells the connection to call retryAnswers after the next header.
 	awaitsHeader atomic.Bool
-	staged       stagedRequest
+	// hasCheckedClock is set once storeClockLag has run.
+	hasCheckedClock atomic.Bool
+	staged          stagedRequest
 
 	mutex   queueMutex
 	failure error // ErrClosed, ErrStorage, ErrFork or ErrWrongAccount

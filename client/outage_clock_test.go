@@ -1,0 +1,74 @@
+package client
+
+import (
+	"testing"
+	"time"
+)
+
+func TestSlowClockIsKnownBeforeTheFirstPacket(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone := n.openOfflinePhone(0)
+		n.Require(phone.Close())
+		phone.config.Offline, phone.config.WallClock = false, func() time.Time { return time.Now().Add(-24 * time.Hour) }
+		n.AdvanceToOffset(time.Second)
+		phone.start()
+		time.Sleep(slotLength / 2)
+		if readWallet(phone, func(w *wallet) bool { return w.packets.hasConnected }) {
+			n.t.Fatal("the phone has sent a packet, expected only a session")
+		}
+		n.Require(phone.Close())
+		phone.config.Offline = true
+		phone.start().pay("queued", newOutput(1, 5))
+		n.Require(phone.Close())
+		phone.config.Offline = false
+		phone.start().waitForStatus("queued", StatusConfirmed, 6*slotLength)
+	})
+}
+
+func TestOfflineOpenKeepsTheTimeOfTheLastConnection(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone := n.connectPhone(0, lossless)
+		time.Sleep(2 * slotLength)
+		phone.startWithoutLink()
+		phone.signLaterCode(0)
+		phone.startWithoutLink()
+		phone.pay("offline", newOutput(1, 1))
+		time.Sleep(maxConnectTime + slotLength)
+		n.Update(func() { phone.socket.IsOffline = false })
+		phone.waitForStatus("offline", StatusConfirmed, 2*settleTimeout)
+		if leavesAt := readWallet(phone, func(w *wallet) uint64 { return w.history.byKey["offline"].LeavesAt }); leavesAt != 0 {
+			n.t.Errorf("the payment was delayed until packet %d", leavesAt)
+		}
+	})
+}
+
+func TestSlowClockDoesNotDelayAPaymentThatWasQueuedInABriefOutage(t *testing.T) {
+	for name, isClockStopped := range map[string]bool{"slow": false, "slow, and stopped in a long outage": true} {
+		t.Run(name, func(t *testing.T) {
+			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+				const clockLag, longOutage = 24 * time.Hour, 10 * time.Minute
+				phone := n.openOfflinePhone(0)
+				reopenWallet := func(isOffline bool, lag time.Duration) {
+					phone.config.Offline, phone.config.WallClock = isOffline, func() time.Time { return time.Now().Add(-lag) }
+					phone.start()
+				}
+				n.Require(phone.Close())
+				reopenWallet(false, clockLag)
+				time.Sleep(4 * slotLength)
+				n.Require(phone.Close())
+				reopenWallet(true, clockLag)
+				phone.pay("queued", newOutput(1, 5))
+				n.Require(phone.Close())
+				if isClockStopped {
+					time.Sleep(longOutage)
+					reopenWallet(false, clockLag+longOutage)
+					n.Require(phone.checkDelay("queued"))
+					return
+				}
+				time.Sleep(slotLength)
+				reopenWallet(false, clockLag)
+				phone.waitForStatus("queued", StatusConfirmed, 3*slotLength)
+			})
+		})
+	}
+}
