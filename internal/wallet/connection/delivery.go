@@ -23,12 +23,17 @@ const (
 	// An entry can delay a packet and have it labelled with a past slot, so its answer may need the header of up to
 	// maxAnswerDelaySlots after the label. Those headers are due headerTimeoutSlots after a probe has left.
 	maxAnswerDelaySlots, headerTimeoutSlots = 3, 6
+	// A header that follows the next one by at most maxReorderingDelay was not skipped.
+	maxReorderingDelay = time.Second
 )
 
 // entryRecord is the evidence against one entry. It outlives sessions, since the entry can end one at any time.
 type entryRecord struct {
 	// gapAt is when the entry last skipped a height.
-	gapAt          time.Time
+	gapAt time.Time
+	// missingHeight is that height, if it was the only one. previousGapAt replaces gapAt if its header was only overtaken.
+	missingHeight  uint64
+	previousGapAt  time.Time
 	refusedCount   int
 	lostProbeCount int
 	// lossScore counts only replies, while lostProbeCount also counts probes that lacked a header.
@@ -108,9 +113,15 @@ func (s *session) recordPayload(now time.Time) {
 // recordHeader notes a verified header from source.
 func (c *Connection) recordHeader(now time.Time, source *session, header chain.Header) {
 	if header.Height <= source.height {
+		if source.missingHeight > 0 && header.Height == source.missingHeight && now.Sub(source.gapAt) <= maxReorderingDelay {
+			source.gapAt, source.missingHeight = source.previousGapAt, 0
+		}
 		return
 	}
 	if source.height > 0 && header.Height > source.height+1 {
+		if source.previousGapAt, source.missingHeight = source.gapAt, 0; header.Height == source.height+2 {
+			source.missingHeight = source.height + 1
+		}
 		source.gapAt, c.schedule.probeCountdown = now, 0
 	}
 	if header.Slot == source.slot+1 {

@@ -78,9 +78,30 @@ func TestPhoneDoesNotAvoidAnHonestEntry(t *testing.T) {
 		"every third block is late": func(n *testNetwork, _ *testPhone, _ int) {
 			n.Update(func() { n.LateCommitPeriod = 3 })
 		},
+		"every third block is late, and datagrams are reordered": func(n *testNetwork, phone *testPhone, _ int) {
+			n.Update(func() {
+				// Datagrams that are sent at one instant arrive in reverse order.
+				delay := 20 * time.Millisecond
+				n.LateCommitPeriod, phone.socket.Impair = 3, func(bool, int) (time.Duration, bool) {
+					delay = max(0, delay-time.Millisecond)
+					return delay, false
+				}
+			})
+		},
 		"rare outages of 8 s":     repeatOutage(8, 133),
 		"outages of 8 s":          repeatOutage(8, 61),
 		"frequent outages of 8 s": repeatOutage(8, 47),
+		"every third beacon follows the next": func(n *testNetwork, phone *testPhone, second int) {
+			n.Update(func() {
+				phone.socket.Impair = func(isUplink bool, size int) (time.Duration, bool) {
+					const singleReplySize = message.ReplySize + 24
+					if !isUplink && size > ackSize && size != singleReplySize && second/10%3 == 0 {
+						return slotLength + time.Second, false
+					}
+					return 0, false
+				}
+			})
+		},
 		"every fifth beacon is lost": func(n *testNetwork, phone *testPhone, second int) {
 			n.Update(func() {
 				phone.socket.Impair = func(isUplink bool, size int) (time.Duration, bool) {
