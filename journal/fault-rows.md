@@ -51,7 +51,7 @@ Today's `inprocess` tests ran with `-all-faults -token-floods`, and the faulty c
 
 - **A2.** Blocks do not resume by themselves in the original schedule. The rolled-back validator [abstains](restart-rounds.md#the-repair), so they resume
   when the fourth validator returns or the operators approve a restart.
-- **One faulty validator** should add at most 0.5 s. The tests bound each of its means separately, and that of a withheld hand-off allows 0.75 s. No test combines
+- **One faulty validator** should add at most 0.5 s. The tests bound each of its means separately, and a withheld hand-off costs 0.44 s. No test combines
   them; [the documented sum](../docs/protocol/mixing.md) for an exit is about 0.9 s. The test of invalid signatures counts checks and not time. With computation
   charged on one AVX2 core, 8 MB of them added 0.44 s in each of three runs.
 - **Droppers** are [bypassed](dropper-bypass.md), not excluded.

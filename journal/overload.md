@@ -62,7 +62,7 @@ All three were reverted. In the table's order, they are commits bb5aa9e, bbd9ffd
 **Wrong guesses.** I expected smaller blocks to be on time. But a smaller budget also has fewer ranges, so each builder sends as much as before, and the second variant shrank the budget to its minimum.
 
 The first scenario had `sender_zipf = 0.25`. Its busiest phones drained only 46 payments a slot each, so two runs ended with 39 and 726 payments open after 200 s of draining, and failed the check with `no_outcome`.
-That measured one phone's packet and not the network, so the scenario has 0.1. Those runs also met a load average of 60 and a worker lag of up to 13 s.
+That measured one phone's packet and not the network, so the runs above have 0.1. The scenario [has 0.25 again](weakened-tests.md). Those runs also met a load average of 60 and a worker lag of up to 13 s.
 
 ## Backlog after a halt
 

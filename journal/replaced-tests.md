@@ -199,7 +199,7 @@ A second language model judged it as strict: the call must still fail, and with 
 A language model that wrote none of the changes read every changed test from 518807f to 92d8829. Of 38 groups of changes, 22 were as
 strict, and 10 were looser by a cost that a `bug-*.md` records. Six had been loosened without one, and were then repaired without a
 second reading: the simulator's pending removal and its first seeds, four pruning tests, two checks of `TestRandomOperations`, and the
-mix harnesses' default. `TestEndToEndUpgradeUnderLoad` still carries no signed list across the upgrade from 0.3.0.
+mix harnesses' default. [weakened-tests.md](weakened-tests.md) has the later state of each.
 
 One run of `TestEndToEndPageCorrectsEachRowOnce` hung in a screenshot of a page that reloads itself. The browser harness now bounds and
 repeats that request; no assertion changed.

@@ -76,6 +76,27 @@ func TestLessThanAThirdOfExitsCannotDelayTheBlockForLong(t *testing.T) {
 	}
 }
 
+func TestFaultyHandoffDelaysABlockByAtMostHalfASecond(t *testing.T) {
+	const maxDelay = 500 * time.Millisecond
+	for name, inject := range map[string]func(*testNetwork, []chain.ValidatorID){
+		"withheld": (*testNetwork).withholdHandoffs, "trickled": (*testNetwork).trickleHandoffs,
+	} {
+		measureCommitTime := func(faultyCount int) (latest time.Duration) {
+			n := startNetwork(t, 30)
+			n.runBlocks(1)
+			inject(n, n.listOtherExits(faultyCount))
+			n.runBlocks(1)
+			for _, node := range n.listRunning() {
+				latest = max(latest, node.GetStatus().Stages.Commit)
+			}
+			return latest
+		}
+		if delay := measureCommitTime(1) - measureCommitTime(0); delay > maxDelay {
+			t.Errorf("a %s hand-off delays the commit by %v, expected at most %v", name, delay, maxDelay)
+		}
+	}
+}
+
 func TestPaymentsOfAnExitThatIsAlwaysSlowWaitAtMostOneBlock(t *testing.T) {
 	n := startNetwork(t, 15, useLinks(getHomeLink))
 	n.runBlocks(1)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/consensus/signer"
 	"github.com/bilvana/mixledger/internal/consensus/tendermint"
+	"github.com/bilvana/mixledger/internal/lab/knownissue"
 )
 
 // TestRepairBeforeTheProbeDoesNotHideTheLock has 1 of 4 faulty validators and one restored backup. An honest peer
@@ -106,33 +108,7 @@ func TestRepairBeforeTheProbeDoesNotHideTheLock(t *testing.T) {
 func TestRepairedLockDoesNotHaltTheChain(t *testing.T) {
 	for _, variant := range []string{"control", "crashed_validator_returns", "operators_restart"} {
 		t.Run(variant, func(t *testing.T) {
-			n := startWithoutCollectors(t, 4)
-			n.runBlocks(1)
-			proposer, height := n.getProposer(), n.getHeight()+1
-			others := slices.DeleteFunc(slices.Clone(n.nodes), func(node *testNode) bool { return node == proposer })
-			restored, crashed, omitted := others[0], others[1], others[2]
-
-			// omitted misses the proposal, and the prevote of crashed reaches only restored.
-			n.filter = func(from, to chain.ValidatorID, message protocol.Message) bool {
-				if from == crashed.id {
-					vote, isVote := message.(*protocol.Vote)
-					return message.GetKind() != protocol.KindStatus &&
-						(!isVote || vote.Vote.Type == chain.Prevote && to == restored.id)
-				}
-				return to != omitted.id || message.GetKind() != protocol.KindProposal
-			}
-			n.runUntil(2*slotLength, "prevote", func() bool { return restored.highestVoteHeight == height })
-			disk := restored.fs.Clone()
-			n.runUntil(time.Second, "lock", func() bool {
-				return restored.guard.signer.GetRecord().State.LockedRound != tendermint.NoRound
-			})
-			n.runFor(200 * time.Millisecond)
-			if variant == "control" {
-				disk = restored.fs
-			}
-			crashed.stop()
-			n.filter = nil
-			restored.restartWith(disk)
+			n, proposer, restored, crashed, height := restartLockedValidator(t, variant != "control")
 			if variant != "control" {
 				n.requireHalted()
 				if status := proposer.GetStatus(); !restored.guard.signer.IsStale() || status.Voters.Has(restored.id) {
@@ -149,4 +125,47 @@ func TestRepairedLockDoesNotHaltTheChain(t *testing.T) {
 			n.requireResumed()
 		})
 	}
+}
+
+func TestKnownIssueRollbackWithinAHeightHaltsThreeOfFourValidators(t *testing.T) {
+	n, _, _, _, height := restartLockedValidator(t, true)
+	var violation error
+	if n.runFor(5 * time.Minute); n.getHeight() < height {
+		violation = fmt.Errorf("the height is %d, expected %d", n.getHeight(), height)
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+// restartLockedValidator stops crashed, and restarts restored once it has locked a block of height. If isRolledBack
+// is set, its disk is from before the lock.
+func restartLockedValidator(t *testing.T, isRolledBack bool) (n *testNetwork, proposer, restored, crashed *testNode, height uint64) {
+	n = startWithoutCollectors(t, 4)
+	n.runBlocks(1)
+	proposer, height = n.getProposer(), n.getHeight()+1
+	others := slices.DeleteFunc(slices.Clone(n.nodes), func(node *testNode) bool { return node == proposer })
+	restored, crashed = others[0], others[1]
+	omitted := others[2]
+
+	// omitted misses the proposal, and the prevote of crashed reaches only restored.
+	n.filter = func(from, to chain.ValidatorID, message protocol.Message) bool {
+		if from == crashed.id {
+			vote, isVote := message.(*protocol.Vote)
+			return message.GetKind() != protocol.KindStatus &&
+				(!isVote || vote.Vote.Type == chain.Prevote && to == restored.id)
+		}
+		return to != omitted.id || message.GetKind() != protocol.KindProposal
+	}
+	n.runUntil(2*slotLength, "prevote", func() bool { return restored.highestVoteHeight == height })
+	disk := restored.fs.Clone()
+	n.runUntil(time.Second, "lock", func() bool {
+		return restored.guard.signer.GetRecord().State.LockedRound != tendermint.NoRound
+	})
+	n.runFor(200 * time.Millisecond)
+	if !isRolledBack {
+		disk = restored.fs
+	}
+	crashed.stop()
+	n.filter = nil
+	restored.restartWith(disk)
+	return n, proposer, restored, crashed, height
 }

@@ -165,7 +165,7 @@ func (m *merger) verifyRecord() {
 	}
 	m.report.AddReport(m.ledger.Violations)
 	m.report.VerifyCommits(m.record.Commits, nil)
-	m.report.VerifyCompletion(m.record.Payments, expected)
+	m.report.VerifyCompletion(m.record.Payments)
 	for index, digest := range m.ledger.Digests {
 		if worker := m.workers[index]; worker != nil {
 			m.report.VerifyDigest(fmt.Sprintf("phone worker %d", index), worker.Digest, digest)

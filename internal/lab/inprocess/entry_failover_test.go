@@ -11,6 +11,7 @@ import (
 
 	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/lab/netem"
 	"github.com/bilvana/mixledger/internal/transport/udp"
 	"github.com/bilvana/mixledger/internal/wallet/connection"
@@ -162,9 +163,24 @@ func measureLostShare(t *testing.T, name string, phones []*radioPhone, boundary 
 	return lostCount / fastCount
 }
 
+// maxLostShare bounds the share of the 4G and 3G phones that lose a slot.
+const maxLostShare = 0.08
+
+func TestKnownIssuePhonesOfAnEntryThatFailsLateLoseTheirSlot(t *testing.T) {
+	t.Parallel()
+	Run(t, *validatorCount, func(t *testing.T, n *Network) {
+		affected, _, boundary := n.failEntries(8500*time.Millisecond, (*Network).SetIsolated)
+		var violation error
+		if lostShare := measureLostShare(t, "their phones", affected, boundary); lostShare > maxLostShare {
+			violation = fmt.Errorf("lostShare is %.3f, expected at most %v", lostShare, maxLostShare)
+		}
+		knownissue.ExpectFailure(t, violation)
+	})
+}
+
 // The groups of neighboring entries would overload one backup.
 func TestPhonesOfFailedEntriesLoseAtMostOneSlot(t *testing.T) {
-	const millisecond, maxLostShare = time.Millisecond, 0.08
+	const millisecond = time.Millisecond
 	for _, test := range []struct {
 		name      string
 		setFailed func(*Network, int, bool)

@@ -34,8 +34,8 @@ type queuedPayment struct {
 // checkBacklog checks two rules on every run of consecutive blocks without a fault. While phones wait,
 // blocks are full. While payments are overdue and the offered load is below capacity, the backlog shrinks.
 func checkBacklog(r *evidence, report *Report) {
-	if len(r.blocks) == 0 || r.scenario.Phones.HasChurn() {
-		report.addNotef("backlog: NOT CHECKED, since the record has no %s or phones go offline", record.BlocksFile)
+	if len(r.blocks) == 0 {
+		report.addNotef("backlog: NOT CHECKED, since the record has no %s", record.BlocksFile)
 		return
 	}
 	payments := r.listQueuedPayments()
@@ -54,7 +54,7 @@ func checkBacklog(r *evidence, report *Report) {
 			continue
 		}
 		windowCount++
-		w := measureWindow(payments, previous, last)
+		w := r.measureWindow(payments, previous, last)
 		if w.unservedSenderCount > stragglerLimit {
 			fullness := 0.0
 			for _, block := range window {
@@ -119,11 +119,12 @@ type windowCounts struct {
 	offeredCount, executedCount int
 }
 
-func measureWindow(payments []queuedPayment, previous, last record.Block) (w windowCounts) {
+// measureWindow omits the payments that an offline period of their phone may have delayed.
+func (r *evidence) measureWindow(payments []queuedPayment, previous, last record.Block) (w windowCounts) {
 	waiting, served, overdue := map[uint32]bool{}, map[uint32]bool{}, map[uint32]int{}
 	overdueSenders := map[uint32][]uint32{} // by phone
 	for _, p := range payments {
-		if p.height <= previous.Height || p.offeredMs > last.ProposedMs {
+		if p.height <= previous.Height || p.offeredMs > last.ProposedMs || r.mayBeOffline(p.phone, p.offeredMs, last.ProposedMs) {
 			continue
 		}
 		if p.height <= last.Height {

@@ -45,6 +45,15 @@ func interleaveCarriers(r *evidence, carrierCount int) *evidence {
 	return r
 }
 
+// addOfflinePeriods keeps one of every stride phones offline for the whole run.
+func addOfflinePeriods(r *evidence, stride int) *evidence {
+	r.scenario.Phones.MeanOnline, r.scenario.Phones.MeanOffline, r.offlinePeriods = 1, 1, map[uint32][]outage{}
+	for phone := 0; phone < r.scenario.Phones.Count; phone += stride {
+		r.offlinePeriods[uint32(phone)] = []outage{{EndMs: 50 * slotMs}}
+	}
+	return r
+}
+
 func TestBacklogRules(t *testing.T) {
 	duringFault := buildBacklog(40)
 	duringFault.outages = []outage{{StartMs: 0, EndMs: neverMs}}
@@ -60,6 +69,8 @@ func TestBacklogRules(t *testing.T) {
 		"70% full, ten payers a carrier":  {assignCarriers(buildBacklog(70), 10), []Rule{RuleUnderfullBlock}},
 		"40% full, two payers a carrier":  {assignCarriers(buildBacklog(40), 2), []Rule{RuleGrowingBacklog, RuleUnderfullBlock}},
 		"70% full, every carrier is busy": {interleaveCarriers(buildBacklog(70), 70), nil},
+		"70% full, some phones offline":   {addOfflinePeriods(buildBacklog(70), 3), []Rule{RuleUnderfullBlock}},
+		"70% full, every phone offline":   {addOfflinePeriods(buildBacklog(70), 1), nil},
 		"few payments during a fault":     {duringFault, nil},
 	} {
 		report := &Report{Violations: map[Rule]Violations{}}

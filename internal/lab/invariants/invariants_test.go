@@ -42,6 +42,10 @@ func (f *fixture) holdCode(heldMs, delayMs int64) {
 	p.HandedMs, p.UnconfirmedMs = new(p.OfferedMs+heldMs), new(*p.UnconfirmedMs+delayMs)
 }
 
+func (f *fixture) addChurn() {
+	f.scenario = strings.Replace(f.scenario, "[phones]", "[phones]\nmean_online_s = 200\nmean_offline_s = 10", 1)
+}
+
 func (f *fixture) removePackets(isRemoved func(packet) bool) {
 	f.packets = slices.DeleteFunc(f.packets, isRemoved)
 }
@@ -110,6 +114,19 @@ func TestEachForgeryBreaksItsRule(t *testing.T) {
 		{"a crash excuses one phone", func(f *fixture) { f.delayAcrossCrash(1) }, nil},
 		{"a crash does not excuse two", func(f *fixture) { f.delayAcrossCrash(2) }, []Rule{RuleMissedDeadline}},
 		{"no outcome", func(f *fixture) { p := f.findUnconfirmed(); p.Status, p.FinalMs = record.StatusUnconfirmed, nil }, []Rule{RuleNoOutcome}},
+		{"churn", (*fixture).addChurn, nil},
+		{"no outcome with churn", func(f *fixture) {
+			f.addChurn()
+			p := f.findUnconfirmed()
+			p.Status, p.FinalMs = record.StatusUnconfirmed, nil
+		}, []Rule{RuleNoOutcome}},
+		{"deadline not reported with churn", func(f *fixture) {
+			f.addChurn()
+			for index := range f.payments {
+				f.payments[index].UnconfirmedMs = nil
+			}
+		}, []Rule{RuleMissedDeadline}},
+		{"double rate with churn", func(f *fixture) { f.addChurn(); f.packets = append(f.packets, f.packets...) }, []Rule{RuleSendRate}},
 		{"one longer onion", func(f *fixture) { f.packets[0].size++ }, []Rule{RulePacketSize}},
 		{"one longer shard", func(f *fixture) { f.packets = append(f.packets, packet{0, 1, "up", fixtureShardBytes + 1}) }, []Rule{RulePacketSize}},
 		{"shards of another onion size", func(f *fixture) {

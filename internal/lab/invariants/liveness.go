@@ -76,10 +76,6 @@ func (r *evidence) computeEndMs() (endMs int64) {
 // checkDeadlines checks the phones' side of promise 4: by the deadline a payment has an outcome or is reported
 // as unconfirmed, and in the end it has an outcome.
 func checkDeadlines(r *evidence, report *Report) {
-	if r.scenario.Phones.HasChurn() {
-		report.addNotef("promise 4: deadlines NOT CHECKED, since the record does not say when phones were offline")
-		return
-	}
 	crashes := r.listPhoneCrashes()
 	endMs, reportedCount, crashedSenders := r.computeEndMs(), 0, map[uint32]bool{}
 	for _, p := range r.Payments {
@@ -97,9 +93,13 @@ func checkDeadlines(r *evidence, report *Report) {
 		}
 		// No client knows of a code while the benchmark holds it back.
 		startMs := *cmp.Or(p.HandedMs, &p.OfferedMs)
+		var offlinePeriods []outage
+		if p.Carrier == nil { // A carrier stays online.
+			offlinePeriods = r.offlinePeriods[p.Sender]
+		}
 		switch {
-		case toldMs <= startMs+deadlineMs+clockToleranceMs:
-		case toldMs <= extendDeadline(startMs, crashes)+clockToleranceMs:
+		case toldMs <= extendDeadline(startMs, offlinePeriods, nil)+clockToleranceMs:
+		case toldMs <= extendDeadline(startMs, offlinePeriods, crashes)+clockToleranceMs:
 			crashedSenders[p.GetSendingPhone()] = true
 		default:
 			report.addViolationf(RuleMissedDeadline, "%v had no status for %d ms, expected at most %d", p, toldMs-startMs, deadlineMs)
@@ -115,13 +115,18 @@ func checkDeadlines(r *evidence, report *Report) {
 	report.addNotef("promise 4: %d payments were reported as unconfirmed; %d phones were late because of a crash", reportedCount, len(crashedSenders))
 }
 
-// extendDeadline returns the deadline of a payment whose phone was hit by every crash. A phone trusts no
-// wall clock, so the deadline starts again with the process.
-func extendDeadline(offeredMs int64, crashes []phoneCrash) int64 {
-	extendedMs := offeredMs + deadlineMs
+// extendDeadline returns the deadline of a payment whose phone was closed in offlinePeriods and hit by every crash.
+// A phone trusts no wall clock, so the deadline starts again with the process.
+func extendDeadline(offeredMs int64, offlinePeriods []outage, crashes []phoneCrash) int64 {
+	closures := slices.Clone(offlinePeriods)
 	for _, crash := range crashes {
-		if crash.StartMs <= extendedMs {
-			extendedMs = max(extendedMs, crash.EndMs+deadlineMs)
+		closures = append(closures, crash.outage)
+	}
+	slices.SortFunc(closures, func(a, b outage) int { return cmp.Compare(a.StartMs, b.StartMs) })
+	extendedMs := offeredMs + deadlineMs
+	for _, closure := range closures {
+		if closure.StartMs <= extendedMs {
+			extendedMs = max(extendedMs, closure.EndMs+deadlineMs)
 		}
 	}
 	return extendedMs

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/bilvana/mixledger/internal/lab/bench/scenario"
+	"github.com/bilvana/mixledger/internal/lab/bench/workload"
 )
 
 // neverMs is the end of a fault that is not undone. It leaves room to add a duration.
@@ -37,6 +38,28 @@ func (r *evidence) listPhoneCrashes() (crashes []phoneCrash) {
 	}
 	slices.SortFunc(crashes, func(a, b phoneCrash) int { return cmp.Compare(a.StartMs, b.StartMs) })
 	return crashes
+}
+
+func deriveOfflinePeriods(s *scenario.Scenario) (map[uint32][]outage, error) {
+	periods := make(map[uint32][]outage)
+	if !s.Phones.HasChurn() {
+		return periods, nil
+	}
+	load, err := workload.Build(s, func(uint32) bool { return false })
+	if err != nil {
+		return nil, err
+	}
+	for phone := range uint32(s.Phones.Count) {
+		for start, end := range workload.DrawOfflinePeriods(s, int(phone), load.Duration) {
+			periods[phone] = append(periods[phone], outage{StartMs: start.Milliseconds(), EndMs: end.Milliseconds()})
+		}
+	}
+	return periods, nil
+}
+
+// mayBeOffline reports whether churn may have left phone without a session at some time from startMs to endMs.
+func (r *evidence) mayBeOffline(phone uint32, startMs, endMs int64) bool {
+	return slices.ContainsFunc(r.offlinePeriods[phone], func(o outage) bool { return o.StartMs < endMs && startMs < o.EndMs+reconnectMs })
 }
 
 // computeTargetInterval returns when a fault holds for its target of the given rank.

@@ -31,6 +31,8 @@ type evidence struct {
 	blockTimes []blockTime
 	// outages holds the scenario's validator faults and those of outagesFile.
 	outages []outage
+	// offlinePeriods holds each phone's periods of churn, in order.
+	offlinePeriods map[uint32][]outage
 }
 
 func readEvidence(directory string) (*evidence, error) {
@@ -39,6 +41,9 @@ func readEvidence(directory string) (*evidence, error) {
 		return nil, err
 	}
 	r := &evidence{directory: directory, scenario: s, outages: deriveOutages(s)}
+	if r.offlinePeriods, err = deriveOfflinePeriods(s); err != nil {
+		return nil, err
+	}
 	var timeline []timelineRow
 	r.Record, err = record.Read(directory)
 	err = errors.Join(err,

@@ -70,7 +70,7 @@ func listConnectedWindows(r *evidence, windowCount int) (windows []int) {
 // checkRates compares each link's rate with the configured one.
 func checkRates(r *evidence, c *capture, phonesByLink map[string][]int, report *Report) {
 	windows := listConnectedWindows(r, c.windowCount)
-	if r.scenario.Phones.HasChurn() || len(windows) == 0 {
+	if len(windows) == 0 {
 		report.addNotef("promise 3: rates NOT CHECKED, since in no slot all phones were certain to be connected")
 		return
 	}
@@ -82,12 +82,19 @@ func checkRates(r *evidence, c *capture, phonesByLink map[string][]int, report *
 		var sampleCount, onionCount, silentCount float64
 		for _, phone := range phonesByLink[link] {
 			for _, window := range windows {
+				if startMs := computeWindowStartMs(window); r.mayBeOffline(uint32(phone), startMs, startMs+slotMs) {
+					continue
+				}
 				count := c.counters[phone*c.windowCount+window][counterOnions]
 				sampleCount, onionCount = sampleCount+1, onionCount+float64(count)/shardsPerOnion
 				if count < shardsPerOnion {
 					silentCount++
 				}
 			}
+		}
+		if sampleCount == 0 {
+			report.addNotef("promise 3: %s: rate NOT CHECKED, since no phone was certain to be connected", link)
+			continue
 		}
 		rate, margin := onionCount/sampleCount, maxScore*math.Sqrt(configuredRate/sampleCount)
 		if rate < configuredRate-margin || rate > maxRetransmissionFactor*(configuredRate+margin) {

@@ -71,8 +71,6 @@ func (r Report) Err() error {
 type Expectations struct {
 	AccountCount   int
 	InitialBalance uint64
-	// AllowUnconfirmed is set for scenarios in which phones go offline.
-	AllowUnconfirmed bool
 	// IsSenderLost, if not nil, reports senders whose payments were lost with their host.
 	IsSenderLost func(sender uint32) bool
 }
@@ -82,7 +80,7 @@ func VerifyRecord(r *record.Record, expected Expectations) Report {
 	report := Report{}
 	report.VerifyCommits(r.Commits, r.Ledger)
 	report.VerifyLedger(r.Ledger, r.Balances, expected)
-	report.VerifyCompletion(r.Payments, expected)
+	report.VerifyCompletion(r.Payments)
 	report.VerifyOutcomes(r.Payments, r.Ledger, expected)
 	return report
 }

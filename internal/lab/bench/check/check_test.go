@@ -66,11 +66,10 @@ func TestVerifyRecordFindsEachForgery(t *testing.T) {
 		}, []Kind{KindWrongOutcome}},
 		{"outcome without a time", func(r *record.Record, _ *Expectations) { r.Payments[0].FinalMs = nil }, []Kind{KindWrongOutcome}},
 		{"lost payment", func(r *record.Record, _ *Expectations) { markUnconfirmed(&r.Payments[0]) }, []Kind{KindNoOutcome}},
-		{"unconfirmed payments with churn", func(r *record.Record, e *Expectations) {
+		{"unconfirmed payments that executed", func(r *record.Record, _ *Expectations) {
 			markUnconfirmed(&r.Payments[0])
 			markUnconfirmed(&r.Payments[2])
-			e.AllowUnconfirmed = true
-		}, nil},
+		}, []Kind{KindNoOutcome}},
 		{"wrong balances with the right total", func(r *record.Record, _ *Expectations) { r.Balances = []uint64{81, 119, 100} }, []Kind{KindWrongBalance}},
 		{"missing balances", func(r *record.Record, _ *Expectations) { r.Balances = nil }, []Kind{KindWrongBalance}},
 		{"rejection of a covered amount", func(r *record.Record, _ *Expectations) {

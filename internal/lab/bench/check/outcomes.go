@@ -23,13 +23,11 @@ func (t transfer) String() string {
 	return fmt.Sprintf("%d from %d to %d, %s, in transaction %q", t.output.Amount, t.sender, t.output.Recipient, t.output.Outcome, t.transactionID)
 }
 
-// VerifyCompletion checks that every payment has an outcome, unless the scenario allows otherwise.
-func (r Report) VerifyCompletion(payments []record.Payment, expected Expectations) {
+// VerifyCompletion checks that every payment has an outcome.
+func (r Report) VerifyCompletion(payments []record.Payment) {
 	for _, payment := range payments {
 		if payment.Status == record.StatusUnconfirmed {
-			if !expected.AllowUnconfirmed {
-				r.Addf(KindNoOutcome, "%v, offered at %d ms on %s", describePayment(payment, payment.Status), payment.OfferedMs, payment.Link)
-			}
+			r.Addf(KindNoOutcome, "%v, offered at %d ms on %s", describePayment(payment, payment.Status), payment.OfferedMs, payment.Link)
 		} else if payment.FinalMs == nil || *payment.FinalMs < payment.OfferedMs {
 			r.Addf(KindWrongOutcome, "%v: final_ms is null or before offered_ms %d", describePayment(payment, payment.Status), payment.OfferedMs)
 		}

@@ -44,7 +44,8 @@ func (w *worker) listEvents() []event {
 		events = append(events, event{at: at, kind: eventMeasure})
 	}
 	for account := w.index; account < s.Phones.Count; account += w.plan.WorkerCount {
-		for start, end := range workload.DrawOfflinePeriods(s, account, limit) {
+		// Every phone is online after the load, so that every payment can get its outcome.
+		for start, end := range workload.DrawOfflinePeriods(s, account, w.plan.LoadDuration) {
 			events = append(events, event{start, eventGoOffline, account}, event{end, eventGoOnline, account})
 		}
 	}

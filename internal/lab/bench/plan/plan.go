@@ -61,7 +61,7 @@ func Prepare(directory string, s *scenario.Scenario, options Options) (*Plan, er
 		return nil, fmt.Errorf("plan directory %s is not empty", directory)
 	}
 	if options.Digests && s.Phones.HasChurn() {
-		return nil, errors.New("digests cannot check a scenario with phone churn, in which an executed payment may stay unconfirmed")
+		return nil, errors.New("digests cannot check a scenario with phone churn")
 	}
 	parameters, err := BuildParameters(s)
 	if err != nil {
@@ -155,5 +155,5 @@ func (p *Plan) ComputeScheduleEnd() time.Duration {
 
 // BuildExpectations returns what the checker needs to know of s.
 func BuildExpectations(s *scenario.Scenario) check.Expectations {
-	return check.Expectations{AccountCount: s.Phones.Count, InitialBalance: s.Phones.InitialBalance, AllowUnconfirmed: s.Phones.HasChurn()}
+	return check.Expectations{AccountCount: s.Phones.Count, InitialBalance: s.Phones.InitialBalance}
 }

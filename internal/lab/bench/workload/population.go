@@ -73,8 +73,8 @@ func DrawClockSkew(s *scenario.Scenario, phone int) time.Duration {
 	return (s.Phones.ClockSkew * scenario.Seconds(2*newStream(s.Seed, "clock skew", phone).Float64()-1)).Duration()
 }
 
-// DrawOfflinePeriods yields the start and end of each offline period of a phone that starts before
-// limit, from the start of the load. The process is stationary: a phone may be offline at time 0.
+// DrawOfflinePeriods yields the start and end of each offline period of a phone, from the start of the load.
+// Every period ends by limit. Until then the process is stationary: a phone may be offline at time 0.
 func DrawOfflinePeriods(s *scenario.Scenario, phone int, limit time.Duration) iter.Seq2[time.Duration, time.Duration] {
 	return func(yield func(start, end time.Duration) bool) {
 		if !s.Phones.HasChurn() {
@@ -90,7 +90,7 @@ func DrawOfflinePeriods(s *scenario.Scenario, phone int, limit time.Duration) it
 		}
 		for start < limit {
 			end := start + drawPeriod(s.Phones.MeanOffline)
-			if !yield(start, end) {
+			if !yield(start, min(end, limit)) {
 				return
 			}
 			start = end + drawPeriod(s.Phones.MeanOnline)

@@ -1,0 +1,62 @@
+# Tests that were loosened, and their state
+
+A language model listed every fault test that had been changed or exempted, and another went through that list. Runs were on a shared 32-core machine with a
+load average of 45 to 120. [replaced-tests.md](replaced-tests.md) and [second-reading.md](second-reading.md) have the earlier readings. Nobody has read the changes below a second time.
+
+## Restored
+
+| test | change that was undone | result |
+|---|---|---|
+| Promise checkers under churn | `no_outcome`, `missed_deadline`, `send_rate` and the backlog rules were off. Every phone is now online after the load, and the other rules exempt only a phone's own offline periods. | **Two bugs**, fixed: [bug-brief-outage-delays-an-hour.md](bug-brief-outage-delays-an-hour.md). `phones.toml` and `carried-churn.toml` then passed under both schedules, within their unchanged limits, in one run each |
+| Order of the datagrams in `TestPhoneDoesNotAvoidAnHonestEntry` | The test network had stopped reordering them after a failure. Two cases now do. | **A bug**, fixed: [bug-reordered-header.md](bug-reordered-header.md) |
+| The same test, cb0e52e | Seed 4 and the period of 133 s run beside seed 3 and 61 s. | Passes |
+| `TestRandomOperations` | No code that had not executed needed an outcome. Now only one whose key was replaced is exempt, which is a known issue. The exemptions beyond 128 sequence numbers were already gone. | 300 seeds pass |
+| `TestEndToEndUpgradeUnderLoad` | It carried no signed list across the upgrade from 0.3.0. The wallet is now paused once it has signed one. | Passes from all three releases, in one run |
+| Mix timing | Departures have their margin of 10 ms again. Only the two checks of paced frames keep 25 ms. | Passes |
+| Withheld or trickled hand-off | It was allowed 0.75 s. `TestFaultyHandoffDelaysABlockByAtMostHalfASecond` has the target. | Passes; a withheld one costs 0.44 s |
+| `TestRandomListsWithRandomKeys` | It stayed below 64 transactions. A second test has 250 operations. | 50 seeds pass |
+| Links and disks, 30 slots | Run once with `-all-faults -slots 30`. CI keeps 6 slots, since this took 16 minutes on four threads. | All 56 cases pass |
+
+## The original was wrong
+
+| test | why | now |
+|---|---|---|
+| `overload-small.toml` | With `sender_zipf = 0.25` the busiest phone has 2,306 payments, and its packet holds 46. That takes 510 s, and the original run ended at 350 s. | 0.25 again, and the original 200 s count from that phone's earliest finish: `drain_s = 560`. With 400 s, 235 of its payments were left, and it had sent 46 in each of the last 30 slots. With 560 s the record passed. One run each |
+| `carried.toml`, `carried-long-outages.toml` | They required no outcomes, and their 60 s are shorter than a wallet's deliberate delay. | `drain_s` of 900 and 3,900. Neither they nor `churn.toml` were rerun |
+| Mesh restart, 250 to 400 ms | The challenge against replays added a round trip. 300 ms, which a reading had found sufficient, failed in 2 of 100 runs. | 400 ms |
+| `TestValueThatAMergedRangeHidesIsRefused` | Its fixture had the remark "cancelled", which now refuses the row. | A name in that cell; the same assertions |
+| The checker's case "unconfirmed payments with churn" | It asserted the exemption. | It requires `no_outcome` |
+
+## The original still fails
+
+Both are in the README's known issues. No new fix was tried.
+
+| original | why it fails | test |
+|---|---|---|
+| The phones of a failed entry keep their slot | A phone learns of a dead entry only after its packet has left. Late batches had fixed that, and [were removed](entry-failover.md#late-batches-removed) because they identified phones. | `TestKnownIssuePhonesOfAnEntryThatFailsLateLoseTheirSlot` |
+| Blocks resume with one of four validators down and one rolled back | The rolled-back one [abstains](restart-rounds.md#the-repair), since its lost vote could otherwise fork the chain. | `TestKnownIssueRollbackWithinAHeightHaltsThreeOfFourValidators` |
+
+## Restored earlier
+
+| test | where |
+|---|---|
+| The simulator's lost blocks, clock check, runs without a verdict and honest genesis member | [bug-weakened-simulator.md](bug-weakened-simulator.md) |
+| Faulty mixes of `TestRandomRosterChangesAndRestarts` stopped withholding bundles | 55da4aa removed the exemption |
+| The clamped clocks of `TestRandomArrivals` | 3dfbf79 removed both clamps |
+| `no_quorum`, `underfull_block`, three `TestOldPaymentIsNoArrival…`, `TestMissingAmountsOfAList`, `TestUnexplainedEntryDelaysAnUnstartedList…`, `TestFastPhoneClockHidesNoArrival`, the exact count of frames, the workers' lag | replaced-tests.md and second-reading.md |
+
+## Left as they are
+
+These were not rerun in their original form.
+
+| change | reason |
+|---|---|
+| The stale-vote check after seed 78008; `nine_exits`; `missed_deadline` from `handed_ms`; 50 accounts in the proposer attack; the backups of an avoided entry; four answers in the test wallet; the lists of the double tap; `startLoad`; `payUnrelated`; the rerun and pruning tests; `TestPartsAndTagsAreStable` | A second reading found each necessary or as strict, in the two files above or in fault-tests.md |
+| `TestLinkBudget`; drain times of 1.5 and 2.5 s; 721 B in `packet_size`; 40 datagrams in the test of identical uplinks; recovery from a packet's named slot; the size of a list start | They followed changes of the protocol. All captures must still be equal, and `TestListStartWithAFullPartFitsAPacket` bounds the last |
+| The simulator sets no clock back before block 1 | A validator must wait for the genesis time |
+| The audit counts a frame as sent if any datagram follows it | It slightly favours the product, by an amount that is still not measured |
+| Random restarts approve as often as needed; seed 1951 was dropped | The restart protocol was replaced, so that seed has no schedule. A restart that needs a second one is not bounded there |
+| The run on separate machines passed with four times the phones' cores | It needs those machines. The failed run stays in the guarantees |
+| Carriers do not count as paying in `traffic_dependence` under churn | A carrier is chosen for being online, so its traffic differs without a leak |
+| The wallet page's clock stops during a navigation | Taps on a slow page remain untested |
+| CI omits `test/faults/run`, `TestFailoverBudget`, `TestLoopsOfOneTokenCannotDisplaceABundle` and, on ARM, the slowest tests | Time, and 240 validators for the third |
