@@ -29,7 +29,7 @@ Each `bug-*.md` has the reasons. docs/performance.md has the alternating runs of
 ## Files
 
 - More files are refused, each with its row and remedy, among them lists with highlighted rows. The program has 100 kB of currency names. No change to latency or to data on the wire.
-- `payout check` of 600,000 CSV rows takes 2.1 to 2.2 s, up from 2.0 s (three alternating runs).
+- `payout check` of 600,000 CSV rows takes 2.3 to 2.4 s, up from 1.1 to 1.6 s (three alternating runs on two threads, load average 32).
 
 ## Paying
 
