@@ -240,3 +240,24 @@ func TestRequestOfVersion3IsHeldAfterAKeyReplacementAndAnEqualPurchase(t *testin
 		n.Require(n.repeatSaleAfterAnEqualPurchase(strings.Repeat("aa", saleIDSize)))
 	})
 }
+
+func TestOfflineCopyLearnsOfAConflictFromItsReceipt(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		first, second, seller := n.openOfflinePhone(0), n.openOfflinePhone(0), n.connectPhone(1, lossless)
+		sale, err := seller.NewSale(0)
+		n.Require(err)
+		seller.carry(first.signCode(sale.ID, newOutput(1, 5), sale.ID), StatusConfirmed, settleTimeout)
+		second.signCode("uncarried", newOutput(2, 1), "")
+		refused := seller.carry(second.signCode(sale.ID, newOutput(1, 6), sale.ID), StatusRejected, settleTimeout)
+		payment, err := second.AcceptReceiptCode(refused.ReceiptCode)
+		if err != nil || refused.Reason != ReasonOrderConflict || payment.Status != StatusHeld || payment.Code != "" {
+			n.t.Fatalf("the code has the reason %q, and its receipt gives %+v and %v; expected a conflict and a hold", refused.Reason, payment, err)
+		}
+		payment, err = second.start().ResolveHeld(sale.ID, true)
+		n.Require(err)
+		_, err = seller.CarryForSale(sale, payment.Code)
+		n.Require(err)
+		second.acceptReceipt(seller.carry(payment.Code, StatusConfirmed, settleTimeout))
+		n.ExpectSpent(0, 11)
+	})
+}
