@@ -160,6 +160,9 @@ func (c *Client) AcceptReceiptCode(code string) (Payment, error) {
 		return Payment{}, err
 	}
 	if contents, _ := transaction.Decode(); w.book.IsUnsettled(contents.Sequence) {
+		if len(confirmation.Page.Sent) == 0 && confirmation.Proof.Sent.Count > w.book.Base.Count {
+			return Payment{}, fmt.Errorf("%w: the receipt code needs the outcomes of earlier codes", ErrNotSynchronized)
+		}
 		return Payment{}, fmt.Errorf("%w: receipt code does not prove the payment's outcome", ErrInvalidProof)
 	}
 	if err := w.renewCode(target); err != nil {

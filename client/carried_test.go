@@ -371,3 +371,23 @@ func FuzzCodes(f *testing.F) {
 		}
 	})
 }
+
+// The buyer scans no receipt of the codes that follow. With a second uncarried one, it cannot infer their entries.
+func TestReceiptOfAnExpiredCodeGivesANewCodeOrARemedy(t *testing.T) {
+	for uncarriedCount, expected := range map[int]error{1: nil, 2: ErrNotSynchronized} {
+		t.Run(fmt.Sprint(uncarriedCount), func(t *testing.T) {
+			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+				buyer, seller := n.openOfflinePhone(0), n.connectPhone(1, lossless)
+				code := buyer.signCode("late", newOutput(1, 5), "")
+				for number := range ledger.WindowSize + 4 {
+					buyer.signCode(fmt.Sprint(number), newOutput(2, 1), "")
+				}
+				n.execute(buyer.listSigned()[uncarriedCount:]...)
+				payment, err := buyer.AcceptReceiptCode(seller.carry(code, StatusCancelled, time.Hour).ReceiptCode)
+				if !errors.Is(err, expected) || err == nil && (payment.Code == "" || payment.Code == code) {
+					n.t.Errorf("the receipt gives %+v and %v, expected a new code or %v", payment, err, expected)
+				}
+			})
+		})
+	}
+}

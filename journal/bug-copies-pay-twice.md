@@ -25,8 +25,9 @@ wallet had read, and a wallet cannot read what executes after it signs.
 **What failed first.** Checking recipients against all unknown entries refused a list that has one account in several parts (`TestLostAnswersCauseNoFurtherCheckOfAList`). Parts whose signers knew
 the latest list start are now exempt from each other, and a released list starts again.
 
-**Cost.** 7 B per single payment in a block, about 47 B in place of 40 B: 1.4 MB for 30,000 payments, of a limit of 48 MB. A packet holds 25 merged payments in place of 41.
-Order records double for single payments, and take 9 B in place of 1 B per row of a list outside a payout. They are on disk, and a validator's memory per account is unchanged. A list
+**Cost.** 7 B per single payment in a block, about 47 B in place of 40 B: the sections of `buildPeakBlock`'s 30,000 payments take 1,397,358 B, of a limit of 48 MB. A packet holds 25 merged payments in place of 41.
+Order records double for single payments, and take 9 B in place of 1 B per row of a list outside a payout. They are on disk, and a validator's memory per account is unchanged: idle validators
+with 60,000 aged accounts peaked at 164 to 165 MB, with a snapshot of 276 MB in place of 142 MB. A list
 is refused and signed again, about four slots later, if its own wallet pays one of its accounts meanwhile. Releasing a started list takes two more slots.
 
 **Still open.** A single payment has no known count, and a list has no order ID. So a single payment conflicts with a list under its key only at one of that list's accounts

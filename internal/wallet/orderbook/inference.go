@@ -6,8 +6,8 @@ import (
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
-// maxInferenceHashes bounds the search of extendPage.
-const maxInferenceHashes = 4096
+// maxInferenceHashes bounds the search of extendPage, and maxExpiryHashes that of skipExpired.
+const maxInferenceHashes, maxExpiryHashes = 4096, 1 << 16
 
 // entrySearch looks for the order and the outcomes of own transactions that give a proven accumulator.
 type entrySearch struct {
@@ -36,10 +36,27 @@ func (b *Book) extendPage(page ledger.Page, window *ledger.SequenceWindow) ledge
 		book: b, end: page.Start, entries: make([]ledger.SentEntry, count), transactions: transactions,
 		candidates: make([][]ledger.SentEntry, len(transactions)), remainingHashes: maxInferenceHashes + int(count),
 	}
-	if !search.continueFrom(b.Base) {
+	if !search.continueFrom(b.Base) && !search.skipExpired() {
 		return page
 	}
 	return ledger.Page{Start: b.Base, Sent: slices.Concat(search.entries, page.Sent)}
+}
+
+// skipExpired tries the likely order without one transaction that later ones may have moved out of the window, oldest
+// first. continueFrom would use up its hashes on the orders that have it.
+func (s *entrySearch) skipExpired() bool {
+	for index, transaction := range s.transactions {
+		mayBeExpired := transaction.Sequence+ledger.WindowSize <= s.transactions[len(s.transactions)-1].Sequence
+		if !mayBeExpired || index*len(s.entries) > maxExpiryHashes {
+			break
+		}
+		s.transactions[index], s.remainingHashes = nil, len(s.entries)
+		if s.continueFrom(s.book.Base) {
+			return true
+		}
+		s.transactions[index] = transaction
+	}
+	return false
 }
 
 func (s *entrySearch) tryEntry(position ledger.Checkpoint, entry ledger.SentEntry) bool {
