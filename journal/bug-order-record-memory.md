@@ -31,6 +31,7 @@ A source first kept a snapshot that had been requested since its previous write.
 
 **Cost.** 4 kB of disk for each account that has made 32 payments, and more for full ones. One write in 32 payments, and one read in about 50. A snapshot is still written on the
 replica's goroutine, so blocks wait for it; accounts that fill their records make that longer. A false snapshot is verified only after it is decoded, so it can take
-memory in proportion to its size: `TestKnownIssueFalseSnapshotExceedsTheMemoryBudget`. A first pass that only hashes would fix that.
+memory in proportion to its size: `TestKnownIssueFalseSnapshotExceedsTheMemoryBudget`. A first pass that only hashes would fix that, and
+needs a second, streaming computation of both roots; it was not attempted. No limit on the counts can replace it, since a header opens none of them.
 
 **Tests.** internal/ledger/state/orderfile_test.go, whose digest comes from release 0.3.0, and internal/consensus/replica/snapshot_stream_test.go.

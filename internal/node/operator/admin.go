@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -25,6 +26,8 @@ const (
 	// submitTimeout allows the members to read back many years of blocks.
 	submitTimeout = 24 * time.Hour
 )
+
+var errEarlierRelease = errors.New("the validator still runs an earlier release; restart it with this binary first")
 
 // Admin calls the admin server of the operator's own validator.
 type Admin struct {
@@ -82,6 +85,10 @@ func (a Admin) callWithTimeout(
 // GetStatus returns the validator's status.
 func (a Admin) GetStatus(ctx context.Context) (status node.Status, err error) {
 	err = a.call(ctx, http.MethodGet, "/status", nil, &status)
+	// The totals of the status are missing before 0.3.0.
+	if err == nil && status.VoteKey == (chain.VoteKey{}) && status.Format < chain.Format3 {
+		return node.Status{}, errEarlierRelease
+	}
 	// An earlier release names no key, and a removed validator's keys are erased.
 	if key, keyErr := node.LoadVoteKey(a.directory); keyErr == nil && status.VoteKey != (chain.VoteKey{}) && status.VoteKey != key.PublicKey() {
 		return node.Status{}, fmt.Errorf("the validator at admin_address %s has other keys than %s", a.address, a.directory)
