@@ -28,4 +28,5 @@ A language-model tester found more after these fixes.
 | An online second approver signed an offline proposal's future `--known-block`, and two equal issues executed | Only `newProposal` checked the block | Every review does | `TestSecondApproverRefusesAFutureKnownBlock` |
 | A `--from` correction that 0.3.0 proposed named the new source, but the earlier one's money paid | An unbound base kept format 3's result | The ledger rejects a new source without a bound base | `TestCorrectionFromBeforeTheUpgradeCannotChangeTheSource`, and `TestCorrectionThatSignsNoEarlierSourceCannotChangeIt`, which asserted that result before |
 | An approver read "Unless an equal one has ever executed", and the issue executed after one from before the upgrade | The line ignored that format 3's records follow the repeat slot, and that older ones are not compared | It states the ledger's condition | `TestDescriptionStatesWhichEqualIssuesRejectAProposal` |
+| An offline correction of a payout from before 0.3.0 named a funding account, but its payer's money paid. A proposal of those versions that repeated another payout got no note | The description and the review assumed a funded payout | The line states the exception, and an online approver refuses the repetition | `TestApproverIsToldWhatAProposalFromBeforeFormat3Does` |
 | The new office said only "3 trailing bytes" to validators of 0.3.0 | It accepted their blocks, and sent them a payout of format 4 | It refuses a state of an earlier format, and says why | `TestEndToEndNewOfficeSaysThatTheNetworkAwaitsItsUpgrade` |

@@ -99,7 +99,9 @@ func (p *Proposal) Describe(genesis *chain.Genesis) string {
 }
 
 func (d *description) addPayout(action Action) {
-	if action.Kind == ledger.KindFundPayout {
+	if action.Kind == ledger.KindFundPayout && action.Replaces != nil && action.Replaces.Source == nil {
+		d.addLine("Funded by", "%s, unless the payout began before version 0.3.0: its payers then pay from their own balances", ledger.FormatAccount(action.Account))
+	} else if action.Kind == ledger.KindFundPayout {
 		d.addLine("Funded by", "%s", ledger.FormatAccount(action.Account))
 	}
 	for _, payer := range action.Payers {

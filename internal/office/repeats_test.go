@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/office/api/apitest"
 )
 
@@ -108,4 +109,23 @@ func TestRepeatedNamesAreSignedInAnyOrder(t *testing.T) {
 	if second.SetRepeats(slices.Clone(first.OtherRepeats)); first.Equal(second) {
 		t.Error("an action with fewer names is equal")
 	}
+}
+
+func TestApproverIsToldWhatAProposalFromBeforeFormat3Does(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := apitest.Start(t, 5)
+		office, action := connectOffice(network, "approver-2"), NewPayoutAction("north", []uint32{0}, buildList(2, 3))
+		action.Kind = ledger.KindRevisePayout
+		_, err := office.ReviewAction(t.Context(), action)
+		requireNoError(t, errors.Join(err, submitAction(t, office, action)))
+		action.PayoutName = "north final"
+		_, err = office.ReviewAction(t.Context(), action)
+		requireError(t, err, "can pay 3 more")
+
+		correction := Proposal{Action: NewPayoutAction("north", []uint32{0}, buildList(2, 2))}
+		correction.Replaces = &ReplacedApproval{Payers: action.Payers, Outputs: action.Outputs}
+		if description := correction.Describe(network.Genesis); !strings.Contains(description, "pay from their own balances") {
+			t.Errorf("expected the payers' own balances in:\n%s", description)
+		}
+	})
 }

@@ -54,11 +54,9 @@ func (o *Office) ReviewAction(ctx context.Context, action Action) (notes []strin
 		return nil, err
 	case action.changesSupply():
 		notes, err = o.reviewSupplyChange(ctx, action)
-	case action.Kind == ledger.KindFundPayout:
+	case action.IsPayoutApproval(): // An earlier kind names no payout, so any repetition needs a new proposal.
 		notes, err = o.reviewRepeats(ctx, action)
 		notes = append(o.reviewCorrection(action, record), notes...)
-	case action.IsPayoutApproval():
-		notes = o.reviewCorrection(action, record)
 	case action.Kind == ledger.KindClosePayout && record.IsApproved() && !record.Closed:
 		notes = []string{o.DescribePayout(record) + " Closing returns that to " + describeSource(record) + "."}
 	case action.Kind == ledger.KindClosePayout:
