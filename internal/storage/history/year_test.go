@@ -20,7 +20,7 @@ import (
 
 var (
 	measuresYear    = flag.Bool("year", false, "run TestMeasureYear, which takes minutes and 8 GB of disk")
-	bytesPerPayment = flag.Int("payment-bytes", 52, "size of a payment in the block log, for TestMeasureYear")
+	bytesPerPayment = flag.Int("payment-bytes", 59, "size of a payment in the block log, for TestMeasureYear")
 )
 
 const (
@@ -207,7 +207,7 @@ func measureStart(t *testing.T) time.Duration {
 	fs, err := vfs.OpenOS(directory)
 	requireNoError(t, err)
 	roster, startedAt := newRosterWithStakes(t, listEqualStakes(240)), time.Now()
-	s, err := Open(Config{FS: fs})
+	s, err := Open(Config{FS: fs, GetFreeBytes: func() uint64 { return 1 << 40 }})
 	requireNoError(t, err)
 	s.SetTip(blocksPerYear, roster, roster.Members[0].VoteKey)
 	for start := uint64(0); start < blocksPerYear; start += store.HeightsPerSegment {
