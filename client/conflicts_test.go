@@ -261,3 +261,25 @@ func TestOfflineCopyLearnsOfAConflictFromItsReceipt(t *testing.T) {
 		n.ExpectSpent(0, 11)
 	})
 }
+
+// repeatKeyAsPayout enters the list "week" under a payout, and returns an error unless the wallet holds it.
+func (p *testPhone) repeatKeyAsPayout() error {
+	_, err := p.Pay(Order{Key: "week", Outputs: buildList(2, 5), PayoutID: DerivePayoutID("week")})
+	p.n.Require(err)
+	if time.Sleep(recoveryTimeout); !p.hasStatus("week", StatusHeld) {
+		return errors.New("the wallet has sent a payout whose key had paid from its own money")
+	}
+	return nil
+}
+
+func TestPayoutIsHeldIfItsKeyHasPaidOwnMoney(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		original := n.connectPhone(0, lossless)
+		original.payAndConfirm("week", buildList(2, 5)...)
+		n.Require(original.Close())
+		phone := n.restoreFromPhrase(0).readHistory()
+		n.Require(phone.repeatKeyAsPayout())
+		phone.payHeldAgain("week")
+		phone.waitForStatus("week", StatusRejected, recoveryTimeout) // No such payout is approved.
+	})
+}

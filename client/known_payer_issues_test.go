@@ -47,6 +47,16 @@ func TestKnownIssueCopyPaysAListsKeyToAnotherAccount(t *testing.T) {
 	})
 }
 
+func TestKnownIssuePayoutDoesNotWaitForTheUnreadPaymentOfItsKey(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		original := n.connectPhone(0, lossless)
+		original.payAndConfirm("week", buildList(2, 5)...)
+		n.executeCancels(0, 1, 30)
+		n.Require(original.Close())
+		knownissue.ExpectFailure(n.t, n.restoreFromPhrase(0).repeatKeyAsPayout())
+	})
+}
+
 func TestKnownIssueUnlockedWalletDisclosesPrunedPayments(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone := n.newPhone(0, lossless)

@@ -43,7 +43,7 @@ Each `bug-*.md` has the reasons. docs/performance.md has the alternating runs of
 ## Selling
 
 - A watched sale lists a direct payment two slots later. A sale that spans a restart turns green one query later.
-- An unpaid sale keeps up to 200 incoming payments beyond the history. A packet with an overdue code costs one commit.
+- An unpaid sale keeps up to 200 incoming payments that name it, and 200 that name none, beyond the history. A packet with an overdue code costs one commit.
 - A carrier sees one more opaque entry, and can count the buyer's transactions for 16 of that account's blocks after a key replacement.
 - A payment that executed just before a link failed for over two minutes learns its outcome up to an hour later, unless it is sent directly.
 - A wallet store above 256 KiB makes one more small write whenever its number of segments changes.

@@ -113,7 +113,7 @@ func (s *Session) PrepareRowCorrection(key string, index int, output ledger.Outp
 // PrepareCorrection returns the order for those rows of a corrected file whose account has got nothing, and the rows
 // that the user must decide on. order.Corrects is the key of any payment of the file's list. Two corrections that are
 // prepared from the same state of the list have one key. If the file leaves nothing to pay, the unpaid rows that it
-// lacks are removed at once.
+// lacks are removed at once. If order is a prepared amendment and no file, the list's other rows stay as they are.
 func (s *Session) PrepareCorrection(order Order) (_ Order, undecided []ledger.Output, _ error) {
 	s.orderMutex.Lock()
 	defer s.orderMutex.Unlock()
@@ -122,14 +122,20 @@ func (s *Session) PrepareCorrection(order Order) (_ Order, undecided []ledger.Ou
 	if list == nil || isUnlinkedAmendment(list.payments[0]) {
 		return Order{}, nil, NewError(KindNothingToRetry, "error.no_list_to_correct", QuoteText(order.Corrects))
 	}
+	isAmendment := len(order.RowIDs) > 0
 	openIDs, isUndecided := list.listDroppedOpenRows(order.Outputs)
-	if isUndecided {
+	if isUndecided && !isAmendment {
 		return Order{}, nil, NewError(KindNothingToRetry, "error.list_open")
+	} else if isAmendment && order.Revision != list.getRevision() {
+		return Order{}, nil, NewError(KindNothingToRetry, "error.list_changed")
 	}
 	order = s.startAmendment(order, list)
 	rows := classifyRows(order, payments)
 	link := list.linkOutputs(rows.unpaid, true)
 	link.RemovedRowIDs = append(link.RemovedRowIDs, openIDs...)
+	if isAmendment {
+		link.RowIDs, link.RemovedRowIDs = order.selectRowIDs(rows.unpaid), order.RemovedRowIDs
+	}
 	order.Outputs, order.RowIDs, order.RemovedRowIDs = rows.unpaid, link.RowIDs, link.RemovedRowIDs
 	source := fmt.Sprintf("%d %x %v", order.Revision, order.convert().PayoutID, order.Outputs)
 	order.Key = deriveKey(deriveKey(correctionKeyPrefix, order.Corrects), source)
@@ -147,6 +153,16 @@ func (s *Session) PrepareCorrection(order Order) (_ Order, undecided []ledger.Ou
 		return Order{}, rows.undecided, NewUndecidedError(rows.undecided)
 	}
 	return Order{}, nil, NewError(KindNothingToRetry, "error.nothing_missing")
+}
+
+// selectRowIDs returns the IDs of outputs, which are a subsequence of the order's.
+func (o Order) selectRowIDs(outputs []ledger.Output) (ids []int) {
+	for index, id := range o.RowIDs {
+		if len(ids) < len(outputs) && o.Outputs[index] == outputs[len(ids)] {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // NewUndecidedError returns the error that names the undecided rows of PrepareCorrection, or nil if there are none.

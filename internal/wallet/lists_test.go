@@ -313,3 +313,17 @@ func TestRestoredWalletHoldsTheCorrectionOfAListThatItEnteredAgain(t *testing.T)
 		p.expectPaid(1, 2, 3)
 	})
 }
+
+// The page offers to pay only the missing rows of a retry if one of its accounts has got money since.
+func TestNarrowedRetryRemovesNoOtherRowOfItsList(t *testing.T) {
+	runPayer(t, func(t *testing.T, p *testPayer) {
+		p.payCancelledList(1, 2, 9)
+		correction := p.payOrder(must(p.PrepareRowCorrection("list", 2, ledger.Output{Recipient: unknownAccount, Amount: 10})))
+		p.payOrder(Order{Key: "single", Outputs: []ledger.Output{{Recipient: 1, Amount: 10}}})
+		narrowed, _, err := p.PrepareCorrection(must(p.PrepareRetry("list", "")))
+		requireNoError(t, err)
+		p.payOrder(narrowed)
+		p.payOrder(must(p.PrepareRowCorrection(correction, 0, ledger.Output{Recipient: 3, Amount: 10})))
+		p.expectPaid(1, 2, 3)
+	})
+}

@@ -134,3 +134,21 @@ func TestUnderpaymentWithTheTagOfASaleLeavesItOpen(t *testing.T) {
 		t.Errorf("the sale is %q, expected it open", label)
 	}
 }
+
+func TestSaleRetainsItsPaymentAfterManyOthers(t *testing.T) {
+	runShop(t, 0, func(s *testShop) {
+		sale, other := must(s.seller.CreateSale(5)), must(s.seller.CreateSale(5))
+		for _, earlierTag := range []string{client.DeriveSaleTag(other.ID), "typed"} {
+			older := make([]client.IncomingPayment, maxRetainedArrivals+1) // newest first
+			for position := range older {
+				older[position] = client.IncomingPayment{
+					Index: uint64(len(older) - position), Kind: client.IncomingTransfer, Amount: 5, Height: 1 << 20, Tag: earlierTag,
+				}
+			}
+			older[0].Tag = client.DeriveSaleTag(sale.ID)
+			if kept := s.seller.getRetention(nil).Select(older); kept[0].Tag != client.DeriveSaleTag(sale.ID) {
+				s.t.Errorf("after payments with the tag %s, the sale's own is pruned", earlierTag)
+			}
+		}
+	})
+}

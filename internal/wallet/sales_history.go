@@ -8,7 +8,8 @@ import (
 	"github.com/bilvana/mixledger/client"
 )
 
-// maxRetainedArrivals bounds the incoming payments that one unpaid sale keeps beyond the client's history.
+// maxRetainedArrivals bounds the incoming payments that one unpaid sale keeps beyond the client's history, among those
+// that name it and again among those that name none.
 const maxRetainedArrivals = 200
 
 // loadSales completes the stored state once the client is open.
@@ -146,10 +147,14 @@ func (s *Session) getRetention(codes []client.Carried) client.Retention {
 	return client.Retention{Height: oldest.Height, Select: func(older []client.IncomingPayment) []client.IncomingPayment {
 		untaken, isKept := state.listUntaken(older, codes), make(map[uint64]bool)
 		for _, record := range unpaid {
-			keptCount := 0
+			var keptCounts [2]int
 			for _, payment := range slices.Backward(untaken) {
-				if keptCount < maxRetainedArrivals && record.mayTake(payment.IncomingPayment) {
-					isKept[payment.Index], keptCount = true, keptCount+1
+				if len(payment.saleIDs) > 0 && !slices.Contains(payment.saleIDs, record.ID) {
+					continue
+				}
+				// Those that name the sale have a limit of their own, so that typed payments cannot displace them.
+				if keptCount := &keptCounts[min(len(payment.saleIDs), 1)]; *keptCount < maxRetainedArrivals && record.mayTake(payment.IncomingPayment) {
+					isKept[payment.Index], *keptCount = true, *keptCount+1
 				}
 			}
 		}

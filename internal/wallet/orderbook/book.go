@@ -173,6 +173,7 @@ func (b *Book) AddOrder(order *Order) {
 	b.startLimit(order)
 	b.RequireCheck(order)
 	b.requireComparison(order)
+	b.limitRepeatedPayout(order)
 	b.holdIfExpired(order)
 }
 

@@ -141,6 +141,23 @@ func (b *Book) countRowsPaidUnderKey(order *Order, firstRows []int) map[ledger.O
 	return counts
 }
 
+// limitRepeatedPayout holds a payout whose key has paid from the account's own money, in an entry of Foreign. The ledger
+// does not count those rows as the payout's.
+func (b *Book) limitRepeatedPayout(order *Order) {
+	if len(order.PayoutID) == 0 || order.IsKeyNew || order.IsResolved {
+		return
+	}
+	tag := order.getTag(Span{})
+	isPayment := func(part ForeignPart) bool {
+		return bytes.Equal(part.Tag, tag[:]) && slices.ContainsFunc(part.Outcomes, isPaid) &&
+			part.Fingerprint == ledger.ComputeFingerprint(tag, ledger.PayoutID{}, part.Rows)
+	}
+	if slices.ContainsFunc(b.Foreign, func(entry *ForeignEntry) bool { return slices.ContainsFunc(entry.Parts, isPayment) }) {
+		b.MarkChanged(order)
+		order.Limit, order.IsLimitFixed = 0, true
+	}
+}
+
 // mayHaveForeignExecution reports whether an entry before Base may have executed a part of order.
 func (b *Book) mayHaveForeignExecution(order *Order) bool {
 	identity := b.buildIdentity(order)
