@@ -76,8 +76,12 @@ func (r *listReader) collectMentions(row sheet.Row) {
 			texts = append(texts, strings.TrimSpace(cell.Value+" "+getLabel(cell)))
 		}
 	}
-	r.units.addMentions(row.Number, strings.Join(texts, ", "), r.options.Currency)
-	r.marks.collectLegend(row, strings.Join(texts, ", "))
+	rowText := strings.Join(texts, ", ")
+	if row.Number != r.layout.headerRow && !r.reserveSurroundingText(row.Number, len(rowText)) {
+		return
+	}
+	r.units.addMentions(row.Number, rowText, r.options.Currency)
+	r.marks.collectLegend(row, rowText)
 	// A field can start in any cell or line of the row.
 	lines := strings.Split(strings.Join(texts, "\n"), "\n")
 	for index := 1; index < min(len(lines), maxFieldCount); index++ {
@@ -86,6 +90,20 @@ func (r *listReader) collectMentions(row sheet.Row) {
 			r.units.mentions = append(r.units.mentions, mention{row.Number, label, true})
 		}
 	}
+}
+
+// reserveSurroundingText reports whether a title or footer row of size bytes is within the limits. It refuses the file at
+// the first row that is not, since text that is not searched could name a currency.
+func (r *listReader) reserveSurroundingText(row, size int) bool {
+	if r.hasExcessText {
+		return false
+	}
+	r.surroundingTextSize += size
+	if r.hasExcessText = size > maxMentionTextSize || r.surroundingTextSize > maxSurroundingTextSize; r.hasExcessText {
+		r.addProblem(row, "the text above and below the list exceeds %d bytes in one row or %d in all; shorten or delete it",
+			maxMentionTextSize, maxSurroundingTextSize)
+	}
+	return !r.hasExcessText
 }
 
 func (f *unitFinder) addMentions(row int, text string, network amount.Currency) {

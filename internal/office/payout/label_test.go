@@ -111,3 +111,20 @@ func TestLabelOfAnAmountMustBeUnderstoodCompletely(t *testing.T) {
 func TestKnownIssueSlangForACurrencyInATitleIsIgnored(t *testing.T) {
 	knownissue.ExpectFailure(t, checkRefused(buildTitledList("Week 2, 50 quid each")))
 }
+
+func TestTitleAndFooterBeyondTheirLimitAreRefused(t *testing.T) {
+	const refusal = "the text above and below the list exceeds"
+	longest := strings.Repeat("x", maxMentionTextSize)
+	for name, testCase := range map[string]struct {
+		data     []byte
+		expected string
+	}{
+		"at both limits":            {buildTitledList(strings.Repeat(longest+"\n", maxSurroundingTextSize/maxMentionTextSize)), "total 50.00."},
+		"currency beyond the limit": {buildTitledList(longest + " in ariary"), "row 1: " + refusal},
+		"one row of 800 kB":         {buildTitledList(strings.Repeat("amount $ ", 90_000)), "row 1: " + refusal},
+		"many rows":                 {buildTitledList(strings.Repeat(longest+"\n", 98)), "row 5: " + refusal},
+		"footer":                    {[]byte(fillAccounts("account,amount,note\n$A,50\nTotal,50," + longest)), "row 3: " + refusal},
+	} {
+		requireResult(t, name, testCase.data, testOptions, testCase.expected)
+	}
+}

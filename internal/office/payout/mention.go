@@ -21,6 +21,8 @@ const (
 		`hundreds|thousands?|millions?|lakhs?|milliers|millones|'?000'?s?|x ?10+|k`
 	// maxMentionTextSize bounds the text of one row that is searched for currencies.
 	maxMentionTextSize = 8192
+	// maxSurroundingTextSize bounds the text of all title and footer rows.
+	maxSurroundingTextSize = 32768
 	// maxContextSize bounds the text on either side of a word that decides its meaning.
 	maxContextSize = 64
 )

@@ -37,6 +37,9 @@ type listReader struct {
 	records []record
 	// trailingRows holds the rows since the last account number, without their blank cells.
 	trailingRows []sheet.Row
+	// surroundingTextSize counts the bytes of the title and footer rows, until hasExcessText is set.
+	surroundingTextSize int
+	hasExcessText       bool
 
 	units  unitFinder
 	marks  markFinder
