@@ -217,7 +217,7 @@ func TestResendLongAfterExecutionGetsTheOriginalOutcomes(t *testing.T) {
 
 func TestHaltStopsResendsAndTheQueueDrainsInOnePacket(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-		const paymentCount = 24 // as many as fit a packet
+		const paymentCount = 25 // as many as fit a packet
 		phone := n.connectPhone(0, lossless)
 		time.Sleep(2 * slotLength)
 		n.Update(func() { n.IsHalted = true })

@@ -19,7 +19,7 @@
 | False loss reports made a validator send its replies 5.4 times | Replies get the ratio of class 0: half of the new bytes, after 128 kB | Beyond a third of loss, further repairs wait for timeouts | `mesh.TestFalseLossReportsDoNotMultiplyReplies` |
 | One lookup of a false transition transferred 134 kB | The phone verifies the block proof in the first chunk | One more pairing per long transition | `connection.TestFalseTransitionIsAbandonedAtItsFirstChunk` |
 
-A validator can still append false bytes to the true proof of a change that the phone lacks, since no header holds that change's size. That ends with the first honest answer.
+A validator can still append false bytes to the true proof of a change that the phone lacks, since no header holds that change's size. That ends with the first honest answer (`TestKnownIssuePaddedTransitionIsDownloadedCompletely`).
 
 **The item's other floods.**
 
@@ -29,4 +29,7 @@ A validator can still append false bytes to the true proof of a change that the 
 | Empty continuation frames were charged only their 6 B, and took 0.4 cores | The server charges every frame at its header, in place of the library's three hooks | `tunnel.TestSmallFramesUseUpTheReadRate` |
 | A faulty peer filled the filter of recent initiations, so that each replay of an honest peer's got an answer | One filter per peer | `mesh.TestFloodOfInitiationsDoesNotMultiplyTheAnswersToAReplay` |
 
-While higher classes fill the uplink, a validator accepts only one grant's worth of WebSocket connections per 250 ms. A flood of handshakes still takes up to a fifth of a core, which is its stated limit. One host's effect on the lead spread was not examined.
+While higher classes fill the uplink, a validator accepts only one grant's worth of WebSocket connections per 250 ms. A flood of handshakes still takes up to a fifth of a core, which is its stated limit.
+
+**Open.** After 2 s of 8,000 initiations a second, one host counts as 7,900 waiting phones in the lead spread (`TestKnownIssueFloodOfOneHostMakesAnEntryBusy`). Counting hosts would undercount
+phones that share an address; that was not tried.

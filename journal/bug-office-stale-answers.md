@@ -25,3 +25,5 @@
 Neither can be detected: rows have no expiry, which would mark the carried ones, and the caller sees exactly what it would have seen earlier with a right clock. So the status now needs a closure, which is final in any certified block.
 Until then a row is `payable`, which claims only what the block shows. `payout report` reads closed payouts for this. Scripts that look for `unpaid` rows of an open payout must change.
 Tests: `TestRowIsUnpaidOnlyIfNoWithheldTransactionCanPayIt`, `TestReplayedBlocksMakeNoRowUnpaidByASlowClock`.
+
+**Open.** With that slow clock a paid row is still `payable` (`TestKnownIssueReplayedBlocksAreCurrentByASlowClock`).

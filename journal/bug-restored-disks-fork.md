@@ -50,7 +50,7 @@ On four processes, backed up while they ran and killed two blocks later, all bec
 and `rsync -a` with and without `--delete` and `--inplace`. After `cp -al`, `chown -R`, `chmod -R` and `mv` they resumed.
 
 **Limits.** A backup and a SIGKILL within one block leave the same marker; that is a rollback within the open height. Without birth times
-only the inode differs, and a file system may reuse it.
+only the inode differs, and a file system may reuse it (`TestKnownIssueRestoreWithoutBirthTimesIsNotDetected`, with an imitated `statx`). The inode's generation number was not tried.
 
 **Cost.** Two fsyncs a block, on their own goroutine.
 
@@ -73,7 +73,7 @@ They were only in memory, so a validator that was rolled back within a height vo
 now saved 0.75 s after a change, if the height is still open. A vote that is younger at a power loss is like one that was still in the
 network, which nobody can witness; a lock on it is in its holder's signing state at once. Only the next height's votes are saved: a
 vote of another chain, far above the tip, would otherwise keep its signer stale after the recovery from a fork. **Cost:** at most one fsync
-in 0.75 s. `TestPowerLossOnAllKeepsTheWitnessesOfAnOpenHeight`.
+in 0.75 s. `TestPowerLossOnAllKeepsTheWitnessesOfAnOpenHeight`; the younger vote is `TestKnownIssuePowerLossOnAllErasesARecentWitness`.
 
 ## Backups from before the upgrade
 

@@ -36,3 +36,13 @@ Against 150 open payouts of the same 60,000 rows, the rule took 2 ms in a block 
 it adds is now accepted, since it gives no later approval a cover. The test of half a paid file expected a rejection of a draft's first transaction, which has no effect; it now checks the last one and the payment.
 
 **Open.** `TestKnownIssueRowsThatFormat3DeletedAreForgotten`: the state no longer has them, and a validator that started from a snapshot has no blocks to derive them from.
+
+These have tests too. No fix was tried for them.
+
+| test | what a fix needs |
+|---|---|
+| `TestKnownIssueRowsBeyondTheKeptLimitAreForgotten` | Unbounded state, or rows on disk |
+| `TestKnownIssueNameOfAFormat3PayoutCoversAnUnrelatedEarlierOne` | The names that format 3 did not store. Without the rule, the first week after the upgrade would name every earlier week |
+| `TestKnownIssueOfflineApprovalCoversARowThatItsNamedPayoutGainedLater` | Offline approvers would sign the salt of each named payout's latest approval, as for a correction's base |
+| `TestKnownIssueOverstatedKnownBlockRepeatsAnIssue` | They would sign that block's hash, and the ledger would keep the hashes |
+| `TestKnownIssueOpenIssueOfFormat2ExecutesAfterAnEqualOne` | The amounts that records before format 3 lack, or the rejection of every issue proposed before it |

@@ -1,7 +1,30 @@
 # Tests that were loosened, and their state
 
 A language model listed every fault test that had been changed or exempted, and another went through that list. Runs were on a shared 32-core machine with a
-load average of 45 to 120. [replaced-tests.md](replaced-tests.md) and [second-reading.md](second-reading.md) have the earlier readings. Nobody has read the changes below a second time.
+load average of 45 to 120. [replaced-tests.md](replaced-tests.md) and [second-reading.md](second-reading.md) have the earlier readings. The next section is the second reading of the changes below it.
+
+## Second reading, 6053d1e to 5d0d94e
+
+A language model that wrote none of these changes read every test, scenario and checker hunk that removes a line, and the successor of each of the 62 tests whose name is gone.
+
+| test | verdict |
+|---|---|
+| The slow-clock test | **Weaker.** It forbade `unpaid`, which no open payout reports any more, and the paid row is `payable`. The known issue is back |
+| `TestEntryWithMixKeysCannotCensorItsPhone` | **It hid a regression.** Its seed takes 12 slots, and 2 of 16 took 70 and 90, against the bound of 60. Now a known issue, whose test also requires 360 of every phone |
+| `TestReviewRefusesACorrectionThatBecomesARepetition` | **Deleted.** Restored for format 4, and passes. A correction that only withdraws rows is now accepted, and adds nothing |
+| The four `TestFormat3…` threshold tests | Same steps. The withdrawal had no case in format 4; added, and passes |
+| The record counts in `commitOptionalState` | Had become lower bounds; exact again |
+| `overload-small.toml` | Harder load, and a derived `drain_s`. **Its passing run had 46 payments a packet**, and order IDs have since left 25. At 25 the busiest phone needs 930 s, and the scenario ends at 710 s. Not rerun |
+| `carried*.toml`, the churn checkers | Stricter, since every payment needs an outcome. The two scenarios were not rerun |
+| 40 to 24 payments in one packet (two tests) | The recorded cost is 25, which they now require |
+| Two rows a payment in `TestStoreWithCommitsOf160Milliseconds…`; other recipients or `--repeat` in the wallet's list tests; the third sale of `TestSaleThatAReplacedKey…`; the weekly remainder; `TestApproverIsToldOfACorrection…` | Weaker by a recorded cost or change of rule. Each still asserts the rest |
+| `TestUnansweredRequestReachesFewExits…`, `TestOneDroppedPayment…` | Pinned exits reverse the first on purpose, and it still requires fresh exits for cover. The second compares the same datagrams |
+| `TestOldApprovalsDoNotReleaseLostDisks` | The second restart needs no approval now. The lost disks must stay stale until its block, at every step |
+| `TestKnownIssueReadmittedMemberHasNoMixKey` | Gone with readmission, whose refusal `TestRemovedValidatorErasesItsVoteKey` requires. The cost is recorded |
+| Half of a paid file, the withheld row, the false transition, `TestSlowLookups…`, the origin tests, `TestVerifyFilesNamesEachDamagedFile`, `TestEndToEndWeek`, `TestUpgradedBackupDoesNotPay…` | As strict or stricter |
+| The two tests of restored roles | Their steps changed; the original steps pass too |
+| Mesh restart, 400 ms | Unchanged in this range. The extra time is the challenge's round trip |
+| The other former known issues | The same right result. Some leave a narrower known issue, such as the offline seller, the colour and the decimal comma |
 
 ## Restored
 

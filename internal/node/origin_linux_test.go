@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
@@ -184,4 +186,37 @@ func TestBackupInANewDirectoryIsACopy(t *testing.T) {
 	if !DetectCopy(directory) {
 		t.Error("the restored data counts as the original")
 	}
+}
+
+// The imitated file system gives the marker's inode to a later marker.
+func TestKnownIssueRestoreWithoutBirthTimesIsNotDetected(t *testing.T) {
+	defer func() { callStatx = unix.Statx }()
+	isRestoreDetected := func(hasBirthTimes bool) bool {
+		callStatx = func(descriptor int, path string, flags, mask int, status *unix.Statx_t) error {
+			err := unix.Statx(descriptor, path, flags, mask, status)
+			if strings.Contains(path, originMarkerFile) {
+				status.Ino = 1
+			}
+			if !hasBirthTimes {
+				status.Mask, status.Btime = status.Mask&^unix.STATX_BTIME, unix.StatxTimestamp{}
+			}
+			return err
+		}
+		directory := initTestDirectory(t)
+		requireFixtureStep(t, "install", installFixtureGenesis(directory))
+		backup, err := os.ReadFile(filepath.Join(directory, originMarkerFile))
+		requireFixtureStep(t, "back up", err)
+		time.Sleep(clockTick)
+		requireFixtureStep(t, "record", RecordOrigin(directory))
+		requireFixtureStep(t, "restore", os.WriteFile(filepath.Join(directory, originMarkerFile), backup, 0o600))
+		return DetectCopy(directory)
+	}
+	if !isRestoreDetected(true) {
+		t.Fatal("the restore is not detected with birth times")
+	}
+	var violation error
+	if !isRestoreDetected(false) {
+		violation = errors.New("the restored directory counts as the original")
+	}
+	knownissue.ExpectFailure(t, violation)
 }

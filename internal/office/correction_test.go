@@ -271,6 +271,23 @@ func TestApproverIsToldOfAPaidFileUnderTheNameOfItsSmallRepetition(t *testing.T)
 	})
 }
 
+func TestReviewRefusesACorrectionThatBecomesARepetition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, run := startPayout(t, buildList(2, 4))
+		office, first := connectOffice(network, "approver-2"), NewPayoutAction("south", []uint32{0}, buildList(4, 4))
+		first.Repeats = run.Name
+		requireNoError(t, submitAction(t, office, first))
+		action := NewPayoutAction("south", []uint32{0}, buildList(4, 5))
+		requireNoError(t, office.PrepareCorrection(t.Context(), &action, false))
+		_, err := office.ReviewAction(t.Context(), action)
+		requireNoError(t, err)
+		for _, list := range []*payout.List{buildList(3, 6), run.List} {
+			action.Outputs = list.ListOutputs()
+			requireRepeatRefusal(t, office, action, `with --repeats "week 2"`)
+		}
+	})
+}
+
 func TestReviewRefusesTheFileOfAPayoutThatWasClosedPartlyPaid(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, run := startPayout(t, buildList(2, 5))

@@ -11,6 +11,7 @@ import (
 	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/office/api/apitest"
+	"github.com/bilvana/mixledger/internal/office/payout"
 )
 
 func TestKnownIssuePeriodFileOfARevokedRegistrarStaysValid(t *testing.T) {
@@ -22,6 +23,17 @@ func TestKnownIssuePeriodFileOfARevokedRegistrarStaysValid(t *testing.T) {
 		var violation error
 		if _, err := network.State.GetSystem().Roles.FindTokenAuthority(issuer.Certificate()); err == nil {
 			violation = errors.New("entries accept the tokens that the revoked registrar signs")
+		}
+		knownissue.ExpectFailure(t, violation)
+	})
+}
+
+// StatusPayable states that no money had moved when the command began.
+func TestKnownIssueReplayedBlocksAreCurrentByASlowClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var violation error
+		if outcomes, _ := reportFromReplayedBlocks(t, 30); outcomes[0].Status == payout.StatusPayable {
+			violation = errors.New("a paid row is reported as payable")
 		}
 		knownissue.ExpectFailure(t, violation)
 	})

@@ -100,3 +100,7 @@ func TestKnownIssueForkBeforeARosterChangeHaltsNoOtherValidator(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, violation)
 }
+
+func TestKnownIssuePowerLossOnAllErasesARecentWitness(t *testing.T) {
+	knownissue.ExpectFailure(t, checkWitnessAfterPowerLoss(t, 500*time.Millisecond))
+}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -320,6 +321,14 @@ func TestLateLaunchNeedsEveryMemberOrARestart(t *testing.T) {
 }
 
 func TestPowerLossOnAllKeepsTheWitnessesOfAnOpenHeight(t *testing.T) {
+	if err := checkWitnessAfterPowerLoss(t, time.Second); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// checkWitnessAfterPowerLoss restarts every validator voteAge after the vote of one, whose disk returns to before that
+// vote. It returns an error if that validator may then sign.
+func checkWitnessAfterPowerLoss(t *testing.T, voteAge time.Duration) error {
 	n := startWithoutCollectors(t, 4)
 	n.runBlocks(2)
 	restored := n.nodes[0]
@@ -328,12 +337,13 @@ func TestPowerLossOnAllKeepsTheWitnessesOfAnOpenHeight(t *testing.T) {
 		return from == restored.id || message.GetKind() != protocol.KindVote && message.GetKind() != protocol.KindStatus
 	}
 	n.runUntil(2*slotLength, "a vote", func() bool { return restored.highestVoteHeight == 3 })
-	n.runFor(time.Second)
+	n.runFor(voteAge)
 	takeBackups(n.nodes[1:]...)()
 	restore()
 	clear(n.votes)
 	n.runUntil(slotLength, "the end of the check", func() bool { return restored.guard.signer.GetDiskState() != protocol.DiskUnchecked })
 	if restored.guard.maySign() {
-		t.Fatalf("validator %d may sign at a height at which it has lost a vote", restored.id)
+		return fmt.Errorf("validator %d may sign at a height at which it has lost a vote", restored.id)
 	}
+	return nil
 }

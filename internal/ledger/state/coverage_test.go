@@ -54,6 +54,9 @@ func TestApprovalMustCoverEveryPayoutWithAnEqualRow(t *testing.T) {
 			{"south", "", buildRows(5, 5), true}, {"south", "week", week, true},
 			{"next", "week", week, false}, {"next", "south", week, false}, {"next", "south,week", week, true},
 		},
+		"withdrawal acknowledges no other row": {
+			{"south", "week", buildRows(3, 5, 4, 5, 5, 5, 6, 5), true}, {"south", "", week[2:], true}, {"south", "", week, false},
+		},
 		"withdrawn row": {{"week", "", week[1:], true}, {"south", "", week[:1], true}, {"week", "", week, false}},
 		"name that is approved later": {
 			{"early", "late", buildRows(5, 5), true}, {"late", "week", week, true}, {"next", "early", week, false},

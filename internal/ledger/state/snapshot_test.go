@@ -25,8 +25,12 @@ func (f *fixture) commitOptionalState() {
 			part := ledger.Part{Tag: ledger.OrderTag{byte(index)}, IsCancelled: index == 2}
 			f.commitBlock(f.signPart(2, sequence, part, buildRows(1, 1)...))
 		}
-		if counts := f.countRecords(2); counts[0] == 0 || counts[1] < 2 {
-			f.t.Fatalf("setup: the generations have %d records, expected some in both", counts)
+		expected := [...]int{1, 2}
+		if f.state.next.protocol.Format >= chain.Format4 {
+			expected = [...]int{2, 3} // It also records the row.
+		}
+		if counts := f.countRecords(2); counts != expected {
+			f.t.Fatalf("setup: the generations have %d records, expected %d", counts, expected)
 		}
 	}
 	var payments []ledger.Transaction

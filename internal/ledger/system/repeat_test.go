@@ -1,9 +1,12 @@
 package system
 
 import (
+	"errors"
+	"slices"
 	"testing"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
@@ -36,4 +39,28 @@ func TestEarliestPayoutLosesItsKeptRowsBeyondTheLimit(t *testing.T) {
 			t.Errorf("payout index %d keeps %d rows, expected %d", index, actual, expected)
 		}
 	}
+}
+
+func TestKnownIssueRowsBeyondTheKeptLimitAreForgotten(t *testing.T) {
+	state, row := NewState(&chain.Roles{}), ledger.Output{Recipient: 1, Amount: 5}
+	for index, keptRows := range [][]ledger.Output{{row}, make([]ledger.Output, maxKeptRows-1), nil} {
+		payout := NewCandidate("", nil)
+		payout.Payers, payout.ApprovalNumber, payout.keptRows = []uint32{0}, uint64(index+1), keptRows
+		state.Payouts[ledger.PayoutID{byte(index)}] = payout
+	}
+	isRecognised := func(state *State) bool {
+		repeats := state.FindRepeats(ledger.PayoutID{9}, NewCandidate("final", []ledger.Output{row}), Acknowledgement{}, nil)
+		return slices.ContainsFunc(repeats, func(repeat Repeat) bool { return repeat.NeedsName })
+	}
+	if !isRecognised(state) {
+		t.Fatal("the row is not recognised at maxKeptRows")
+	}
+	editor := state.NewEditor(&chain.Protocol{Format: chain.Format4}, 1, 0)
+	editor.editPayout(ledger.PayoutID{2}).setRow(2, PayoutRow{Amount: 5, Paid: true})
+	editor.keepPaidRows(ledger.PayoutID{2}, nil)
+	var violation error
+	if !isRecognised(editor.Finish(Supply{})) {
+		violation = errors.New("an approval with a paid row repeats no payout")
+	}
+	knownissue.ExpectFailure(t, violation)
 }

@@ -186,18 +186,26 @@ type slowLookupSocket struct {
 	prefix *[]byte
 }
 
+const lookupHeaderSize = 15
+
+// buildResponse returns the chunk that answers request.
+func (s slowLookupSocket) buildResponse(request []byte) []byte {
+	const lookupResponseType = 0x88
+	response := slices.Clone(request)
+	response[0] = lookupResponseType
+	binary.BigEndian.PutUint16(response[lookupHeaderSize:], math.MaxUint16)
+	copy(response[lookupHeaderSize+2:], *s.prefix)
+	return response
+}
+
 func (s slowLookupSocket) Send(to netip.AddrPort, data []byte) {
-	const headerSize, lookupResponseType = 15, 0x88
 	if to != s.address {
 		s.Socket.Send(to, data)
 		return
 	}
-	header := string(data[:headerSize])
-	if isFirstChunk := binary.BigEndian.Uint16(data[headerSize-2:]) == 0; isFirstChunk || s.isRepeat[header] {
-		response := slices.Clone(data)
-		response[0] = lookupResponseType
-		binary.BigEndian.PutUint16(response[headerSize:], math.MaxUint16)
-		copy(response[headerSize+2:], *s.prefix)
+	header := string(data[:lookupHeaderSize])
+	if isFirstChunk := binary.BigEndian.Uint16(data[lookupHeaderSize-2:]) == 0; isFirstChunk || s.isRepeat[header] {
+		response := s.buildResponse(data)
 		time.AfterFunc(faultStep, func() { s.receive(to, response) })
 	}
 	s.isRepeat[header] = true

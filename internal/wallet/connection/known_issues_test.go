@@ -2,6 +2,8 @@ package connection
 
 import (
 	"fmt"
+	"net/netip"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -99,4 +101,68 @@ func TestKnownIssueLossChangesTheRateOnTheWire(t *testing.T) {
 			})
 		})
 	}
+}
+
+// paddedLookupSocket imitates a validator at address that serves a transition of the maximum size, which starts with prefix.
+type paddedLookupSocket struct {
+	slowLookupSocket
+	servedBytes *atomic.Int64
+}
+
+func (s paddedLookupSocket) Send(to netip.AddrPort, data []byte) {
+	if to != s.address {
+		s.Socket.Send(to, data)
+		return
+	}
+	s.servedBytes.Add(int64(len(data)))
+	response := s.buildResponse(data)
+	time.AfterFunc(time.Millisecond, func() { s.receive(to, response) })
+}
+
+// No header holds the size of a roster change, so only the complete download fails its verification.
+func TestKnownIssuePaddedTransitionIsDownloadedCompletely(t *testing.T) {
+	runBalancedNetwork(t, func(n *testNetwork) {
+		phone, address := n.newPhoneOfEntry(0, lossless, 0), netip.MustParseAddrPort("10.0.0.99:7400")
+		var prefix []byte
+		var servedBytes atomic.Int64
+		listen := phone.settings.Listen
+		phone.settings.Listen = func(receive func(netip.AddrPort, []byte)) (Socket, error) {
+			socket, err := listen(receive)
+			return paddedLookupSocket{slowLookupSocket{Socket: socket, address: address, receive: receive, prefix: &prefix}, &servedBytes}, err
+		}
+		phone.start().waitForEntry(0, slotLength)
+		time.Sleep(3 * slotLength)
+		n.Update(func() { n.Validators[0].IsPartitioned = true })
+		n.changeParameters(func(parameters *chain.Parameters) { parameters.SnapshotBlocks++ })
+		n.Update(func() { prefix = n.Chain.Transitions[0].Proof.Append(nil) })
+		phone.mutex.Lock()
+		phone.startLookup(time.Now(), endpoint{address: address})
+		phone.mutex.Unlock()
+		time.Sleep(time.Second)
+		const maxBytes = 8000 // several times the true transition
+		var violation error
+		if count := servedBytes.Load(); count > maxBytes {
+			violation = fmt.Errorf("the phone downloaded %d bytes, expected at most %d", count, maxBytes)
+		}
+		knownissue.ExpectFailure(n.t, violation)
+	})
+}
+
+// A middle's key shows the pinned exit, and so which packet of a pair is the probe. About one seed in eight exceeds the bound.
+func TestKnownIssueEntryWithMiddleKeysHoldsAPhoneBeyondItsBound(t *testing.T) {
+	runWithFaultyThird(t, func(n *testNetwork) {
+		n.forwardOnlyProbes(faultyMiddles, nil)
+		var violation error
+		for seed := byte(1); seed < 200 && violation == nil; seed++ {
+			phone := n.startSeededPhone(lossless, seed)
+			if phone.sendRequest(); !phone.pollAnswer(maxSlotsPerFaultyEntry) {
+				violation = fmt.Errorf("phone %d has no answer after %d slots", seed, maxSlotsPerFaultyEntry)
+			}
+			if !phone.pollAnswer(maxCensoredSlots - maxSlotsPerFaultyEntry) {
+				n.t.Fatalf("phone %d has no answer after %d slots", seed, maxCensoredSlots)
+			}
+			n.Require(phone.Close())
+		}
+		knownissue.ExpectFailure(n.t, violation)
+	})
 }
