@@ -283,3 +283,60 @@ func TestPayoutIsHeldIfItsKeyHasPaidOwnMoney(t *testing.T) {
 		phone.waitForStatus("week", StatusRejected, recoveryTimeout) // No such payout is approved.
 	})
 }
+
+func TestOwnPaymentsDoNotStarveAList(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		const paymentCount = 30
+		phone := n.connectPhone(0, lossless)
+		for number := range paymentCount {
+			phone.pay(fmt.Sprint(number), newOutput(10, 1))
+			if number == 3 {
+				_, err := phone.Pay(Order{Key: "list", Outputs: buildList(3, 100), HasRandomKey: true, IsRepeat: true})
+				n.Require(err)
+			}
+			if time.Sleep(slotLength); number == 15 {
+				phone.waitForStatus("list", StatusConfirmed, 0)
+			}
+		}
+		phone.waitForStatus(fmt.Sprint(paymentCount-1), StatusConfirmed, settleTimeout)
+		n.ExpectSpent(0, 300+paymentCount)
+	})
+}
+
+func (p *testPhone) payListAndResolve(outputs []Output) {
+	_, err := p.Pay(Order{Key: "week", Outputs: outputs, HasRandomKey: true})
+	p.n.Require(err)
+	p.payHeldAgain("week")
+	p.waitForStatus("week", StatusConfirmed, recoveryTimeout)
+	p.n.Require(p.Close())
+}
+
+func TestResolvedListSkipsARowThatTheNextEditHasMoved(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		original, rows := n.connectPhone(0, lossless), buildList(4, 5)
+		original.payAndConfirm("week", rows[0], rows[1], newOutput(accountCount, 5))
+		n.Require(original.Close())
+		n.restoreFromPhrase(0).readHistory().payListAndResolve(rows[:3])
+		n.restoreFromPhrase(0).readHistory().payListAndResolve(slices.Concat(rows[3:], rows[:3]))
+		n.ExpectSpent(0, 20)
+	})
+}
+
+func TestResumedListSkipsTheRowsThatAnotherCopyPaidFromAnEditedFile(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		original, rows := n.connectPhone(0, lossless), buildList(200, 5)
+		_, err := original.Pay(Order{Key: "week", Outputs: rows, HasRandomKey: true})
+		n.Require(err)
+		n.WaitUntil("the list has started", recoveryTimeout, func() bool {
+			payment, err := original.GetPayment("week")
+			return err == nil && payment.Rows[0].Status == StatusConfirmed
+		})
+		n.Require(original.Close())
+		edited := slices.Clone(rows)
+		edited[199] = newOutput(2, 5)
+		n.restoreFromPhrase(0).readHistory().payListAndResolve(edited)
+		original.start().payHeldAgain("week")
+		original.waitForStatus("week", StatusConfirmed, recoveryTimeout)
+		n.ExpectSpent(0, 201*5)
+	})
+}

@@ -57,6 +57,17 @@ func TestKnownIssuePayoutDoesNotWaitForTheUnreadPaymentOfItsKey(t *testing.T) {
 	})
 }
 
+func TestKnownIssueRestoredBuyerHoldsANewKeyToItsShop(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		buyer, saleID := n.openOfflinePhone(0), generateSaleID()
+		time.Sleep(2 * slotLength)
+		buyer.signCode(saleID, newOutput(1, 5), saleID)
+		n.execute(buyer.listSigned()...)
+		n.restoreFromPhrase(0).readHistory().pay("rent", newOutput(1, 11))
+		knownissue.ExpectFailure(n.t, n.checkSpent(16, 5))
+	})
+}
+
 func TestKnownIssueUnlockedWalletDisclosesPrunedPayments(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone := n.newPhone(0, lossless)

@@ -27,6 +27,9 @@ These were judged by reasoning, and not built.
 [Order IDs](bug-copies-pay-twice.md) have since ended all but the last, and the collision of 24-bit tags. A sale is now held for the row of any entry that names no sale and is not proven to be
 of the wallet's key: always if 0.3.0 made the request, and otherwise until the user has once paid that row.
 
+**Still open.** A restored wallet cannot sign a sale's payment again, so it cannot tell its account's first sales from a replaced key's payments, and holds each new ID for those shops
+(`TestKnownIssueRestoredBuyerHoldsANewKeyToItsShop`). The fix is the sent count at the last key replacement ([format 4](format-4.md)), which was not built.
+
 **Still open.** After that decision, a new request that 0.3.0 paid under a replaced key is paid again (`TestKnownIssueRequestThatVersion3PaidIsPaidAgainAfterAnEqualPurchase`). Its tag needs the
 old key, so it looks like any equal purchase, and holding it would hold that purchase every day for ever.
 

@@ -115,6 +115,8 @@ type Book struct {
 	// firstUnexplainedPacket is the first one that awaitsExplanation affects. An own entry can be unexplained, and a
 	// reply must not change the next packet.
 	firstUnexplainedPacket uint64
+	// refused holds the open lists that the ledger has refused in this session.
+	refused []refusedList
 	// baseCount is Base.Count for a list start, which must not show whether the previous packet had a reply.
 	baseCount outbox.Lagged[uint64]
 }
@@ -264,6 +266,7 @@ func (b *Book) TakeChanges() Changes {
 	}
 	if slices.ContainsFunc(changes.Orders, (*Order).IsFinal) {
 		b.Orders = slices.DeleteFunc(b.Orders, (*Order).IsFinal)
+		b.refused = slices.DeleteFunc(b.refused, func(list refusedList) bool { return list.order.IsFinal() })
 	}
 	return changes
 }

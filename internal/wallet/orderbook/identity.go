@@ -2,6 +2,7 @@ package orderbook
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -85,60 +86,97 @@ func (b *Book) adoptForeignOutcomes(order *Order) {
 }
 
 // adoptForeignRows marks each queued row as paid before if a foreign entry has paid it under the order's key, in a part
-// with other rows. A copy that did the same has signed the remaining spans, so those are looked up in turn.
+// with other rows.
 func (b *Book) adoptForeignRows(order *Order) {
-	var firstRows []int
-	for isChanged := len(order.PayoutID) == 0; isChanged; {
-		for _, span := range slices.Concat(order.listParts(), order.listQueuedSpans()) {
-			firstRows = append(firstRows, span.FirstRow)
-		}
-		paidCounts := b.countRowsPaidUnderKey(order, firstRows)
-		outputs := order.ListOutputs(0, len(order.Rows))
-		for index, output := range outputs {
-			if order.Rows[index].Outcome == ledger.OutcomePaidBefore {
-				paidCounts[output]--
+	if len(order.PayoutID) > 0 {
+		return
+	}
+	paidCounts, outputs := map[ledger.Output]int{}, order.ListOutputs(0, len(order.Rows))
+	for _, part := range selectPartsOfKey(order, b.listPartsSinceKey(order)) {
+		for index, row := range part.Rows {
+			if part.Outcomes[index] == ledger.OutcomeConfirmed {
+				paidCounts[row]++
 			}
 		}
-		isChanged = false
-		for index, output := range outputs {
-			if order.Rows[index].Status == StatusQueued && paidCounts[output] > 0 {
-				order.Rows[index].setOutcome(ledger.OutcomePaidBefore)
-				paidCounts[output], isChanged = paidCounts[output]-1, true
-			}
+	}
+	for index, output := range outputs {
+		if order.Rows[index].Outcome == ledger.OutcomePaidBefore {
+			paidCounts[output]--
+		}
+	}
+	for index, output := range outputs {
+		if order.Rows[index].Status == StatusQueued && paidCounts[output] > 0 {
+			order.Rows[index].setOutcome(ledger.OutcomePaidBefore)
+			paidCounts[output]--
 		}
 	}
 }
 
-// countRowsPaidUnderKey counts the paid rows of the foreign parts that have the order's tag for one of firstRows, or
-// that follow such a part. It requires one for row 0, since among many 24-bit tags some would match by chance.
-func (b *Book) countRowsPaidUnderKey(order *Order, firstRows []int) map[ledger.Output]int {
-	partsByTag, counts := map[ledger.OrderTag][]ForeignPart{}, map[ledger.Output]int{}
+// listPartsSinceKey returns the tagged foreign parts that may follow the first use of the order's key, by this Book or
+// for row 0 by another. Among the many earlier ones, some would match a 24-bit tag by chance.
+func (b *Book) listPartsSinceKey(order *Order) (parts []ForeignPart) {
+	firstTag, firstIndex := order.getTag(Span{}), uint64(math.MaxUint64)
+	if !order.FinalAt.IsZero() {
+		firstIndex = order.ExecutionBase
+	}
+	isComparable := func(part ForeignPart) bool {
+		return len(part.Tag) == len(firstTag) && (len(part.ID) == 0 || len(order.ID) == 0 || bytes.Equal(part.ID, order.ID))
+	}
+	for _, entry := range b.Foreign {
+		if slices.ContainsFunc(entry.Parts, func(part ForeignPart) bool { return isComparable(part) && bytes.Equal(part.Tag, firstTag[:]) }) {
+			firstIndex = min(firstIndex, entry.Index)
+		}
+	}
 	for _, entry := range b.Foreign {
 		for _, part := range entry.Parts {
-			isOtherOrder := len(part.ID) > 0 && len(order.ID) > 0 && !bytes.Equal(part.ID, order.ID)
-			if len(part.Tag) == len(ledger.OrderTag{}) && !isOtherOrder {
-				partsByTag[ledger.OrderTag(part.Tag)] = append(partsByTag[ledger.OrderTag(part.Tag)], part)
+			if entry.Index+ledger.WindowSize >= firstIndex && isComparable(part) {
+				parts = append(parts, part)
 			}
 		}
 	}
-	if len(partsByTag[order.getTag(Span{})]) == 0 {
-		return counts
+	return parts
+}
+
+// maxRowShift is the distance by which edits may have moved the rows of a part that follows no other known one.
+const maxRowShift = 128
+
+// selectPartsOfKey returns the parts that have the order's tag for a plausible first row: the first of one of the order's
+// parts, the one after a selected part, or one near the index of the part's rows in the order.
+func selectPartsOfKey(order *Order, parts []ForeignPart) (selected []ForeignPart) {
+	rowIndexes, firstRowsByTag := map[ledger.Output]int{}, map[ledger.OrderTag][]int{}
+	for index, output := range slices.Backward(order.ListOutputs(0, len(order.Rows))) {
+		rowIndexes[output] = index
 	}
-	isCounted := map[ledger.Fingerprint]bool{}
-	for pending := slices.Clone(firstRows); len(pending) > 0; pending = pending[1:] {
-		for _, part := range partsByTag[order.getTag(Span{FirstRow: pending[0]})] {
-			if isCounted[part.Fingerprint] {
-				continue
-			}
-			isCounted[part.Fingerprint], pending = true, append(pending, pending[0]+len(part.Rows))
-			for index, row := range part.Rows {
-				if isPaid(part.Outcomes[index]) {
-					counts[row]++
+	for firstRow := range len(order.Rows) + maxRowShift {
+		tag := order.getTag(Span{FirstRow: firstRow})
+		firstRowsByTag[tag] = append(firstRowsByTag[tag], firstRow)
+	}
+	var pending []int
+	for _, span := range order.listParts() {
+		pending = append(pending, span.FirstRow)
+	}
+	partsByTag := map[ledger.OrderTag][]ForeignPart{}
+	for _, part := range parts {
+		tag := ledger.OrderTag(part.Tag)
+		partsByTag[tag] = append(partsByTag[tag], part)
+		for _, firstRow := range firstRowsByTag[tag] {
+			for offset, row := range part.Rows {
+				index, found := rowIndexes[row]
+				if shift := firstRow + offset - index; found && max(shift, -shift) <= maxRowShift {
+					pending = append(pending, firstRow)
+					break
 				}
 			}
 		}
 	}
-	return counts
+	for ; len(pending) > 0; pending = pending[1:] {
+		tag := order.getTag(Span{FirstRow: pending[0]})
+		for _, part := range partsByTag[tag] {
+			selected, pending = append(selected, part), append(pending, pending[0]+len(part.Rows))
+		}
+		delete(partsByTag, tag)
+	}
+	return selected
 }
 
 // limitRepeatedPayout holds a payout whose key has paid from the account's own money, in an entry of Foreign. The ledger

@@ -113,6 +113,8 @@ type Order struct {
 	// this one amends: it is not compared with earlier entries.
 	BaseCount     uint64 `json:"base_count,omitempty"`
 	FirstCompared uint64 `json:"first_compared,omitempty"`
+	// ExecutionBase is Account.Base.Count at the order's first outcome.
+	ExecutionBase uint64 `json:"execution_base,omitempty"`
 	// HasSeenForeign is set once the Book has found foreign entries after the order was entered.
 	HasSeenForeign bool `json:"seen_foreign,omitempty"`
 	// IsResolved is set once the user has chosen to pay held rows.

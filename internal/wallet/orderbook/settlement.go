@@ -2,6 +2,7 @@ package orderbook
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -74,7 +75,7 @@ func (b *Book) Synchronize(packet uint64, statement *ledger.Statement) {
 // ApplyProof gives the outcomes to the transactions that executed, and queues the rows of those that never will.
 func (b *Book) ApplyProof(proof Proof) Result {
 	blocked := slices.DeleteFunc(slices.Clone(b.Orders), func(order *Order) bool {
-		return !b.needsProof(order) && !b.awaitsStart(order)
+		return !b.needsProof(order) && !b.awaitsStart(order) && !b.awaitsRefused(order, math.MaxUint64)
 	})
 	if proof.Packet == 0 {
 		b.firstUnexplainedPacket = 0
@@ -205,6 +206,9 @@ func (b *Book) applyOutcomes(
 			}
 			order.FirstOutputs[id] = outputIndex
 		}
+		if order.FinalAt.IsZero() {
+			order.ExecutionBase = b.Base.Count
+		}
 		previous, order.FinalAt = order, proof.Time
 		row.TransactionID = id
 		row.setOutcome(outcomes[outputIndex])
@@ -242,6 +246,7 @@ func (b *Book) releaseRefused(packet uint64, transaction *Transaction) {
 			b.requireComparison(order)
 			return
 		}
+		b.addRefused(order, packet)
 		order.IsUntagged = true
 		if order.IsLimitFixed {
 			order.Limit = 0

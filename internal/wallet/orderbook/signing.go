@@ -76,7 +76,7 @@ func (b *Book) canSign(order *Order, packet, sequence uint64) bool {
 	if packet >= b.firstUnexplainedPacket && b.awaitsExplanation(order) {
 		return false
 	}
-	isReady := b.isDue(order, packet) && !b.isBlocked(order, sequence) && !b.awaitsStart(order)
+	isReady := b.isDue(order, packet) && !b.isBlocked(order, sequence) && !b.awaitsStart(order) && !b.awaitsRefused(order, packet)
 	return isReady && order.HasRow(StatusQueued)
 }
 
