@@ -340,3 +340,16 @@ func TestResumedListSkipsTheRowsThatAnotherCopyPaidFromAnEditedFile(t *testing.T
 		n.ExpectSpent(0, 201*5)
 	})
 }
+
+// The edited list's second part starts at a row index that the original has no tag for.
+func TestBackupPaysNoLaterPartOfAnEditedList(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		original, rows := n.connectPhone(0, lossless), buildList(200, 5)
+		backup := original.copyStore()
+		original.start().payAndConfirm("week", rows[100:]...)
+		n.Require(original.Close())
+		original.restoreOnline(backup).pay("week", rows...)
+		time.Sleep(recoveryTimeout)
+		n.ExpectSpent(0, 500)
+	})
+}

@@ -80,7 +80,7 @@ func TestListOf250RowsOf30BitsTakesThreePackets(t *testing.T) {
 		}
 		time.Sleep(2 * slotLength)
 		n.AdvanceToOffset(0)
-		phone.pay("list", outputs...)
+		phone.payWithNewKey("list", outputs...)
 		phone.waitForStatus("list", StatusConfirmed, 3*slotLength+5*time.Second)
 		n.ExpectSpent(0, 245*1000)
 	})

@@ -24,7 +24,8 @@ wallet had read, and a wallet cannot read what executes after it signs.
 
 **What failed first.** Checking recipients against all unknown entries refused a list that has one account in several parts (`TestLostAnswersCauseNoFurtherCheckOfAList`). Parts whose signers knew
 the latest list start are now exempt from each other, and a released list starts again. A language-model tester then starved a list with a stream of the same wallet's payments to one of its
-accounts. Those now wait for a list that was refused (`TestOwnPaymentsDoNotStarveAList`).
+accounts. Those now wait for a list that was refused (`TestOwnPaymentsDoNotStarveAList`). The same tester paid rows twice through the library, with a later part of an edited
+list whose first row had no tag in the original. The later parts of a list with a caller's key now wait for the first (`TestBackupPaysNoLaterPartOfAnEditedList`).
 
 **Cost.** 7 B per single payment in a block, about 47 B in place of 40 B: the sections of `buildPeakBlock`'s 30,000 payments take 1,397,358 B, of a limit of 48 MB. A packet holds 25 merged payments in place of 41.
 Order records double for single payments, and take 9 B in place of 1 B per row of a list outside a payout. They are on disk, and a validator's memory per account is unchanged: idle validators

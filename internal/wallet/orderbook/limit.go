@@ -69,10 +69,13 @@ func (b *Book) countSending() (count int) {
 	return count
 }
 
-// awaitsStart reports whether order waits for the outcome of a list start that this phone sends: its own, or one
-// that would make the ledger refuse its own.
+// awaitsStart reports whether order waits for the outcome of its first part, or of a list start that this phone sends
+// and that would make the ledger refuse its own.
 func (b *Book) awaitsStart(order *Order) bool {
-	return order.startsList() && slices.ContainsFunc(b.Transactions, func(transaction *Transaction) bool {
+	if !order.startsList() {
+		return order.needsFirstOutcome() && order.HasRow(StatusSent)
+	}
+	return slices.ContainsFunc(b.Transactions, func(transaction *Transaction) bool {
 		return transaction.Signed.IsListStart() && b.isSentByPhone(transaction)
 	})
 }
@@ -144,7 +147,7 @@ func (b *Book) CountRoundTrips() (count int) {
 		count++
 	}
 	hasLaterParts := func(order *Order) bool {
-		return order.startsList() && order.HasRow(StatusQueued) && len(order.listParts()) > 1
+		return order.needsFirstOutcome() && order.HasRow(StatusQueued) && len(order.listParts()) > 1
 	}
 	if slices.ContainsFunc(b.Orders, hasLaterParts) {
 		count++

@@ -189,6 +189,12 @@ func (o *Order) NeedsCode() bool { return !o.IsSentByPhone() && o.HasRow(StatusQ
 // startsList reports whether the order's next transaction has ledger.CheckListStart. A payout pays no row twice without it.
 func (o *Order) startsList() bool { return o.NeedsStart && !o.CancelRequested && len(o.PayoutID) == 0 }
 
+// needsFirstOutcome reports whether the order's later parts wait for the outcome of its first. A tag depends on the part's
+// first row, so only the first part is certain to meet another copy's edited form of the list.
+func (o *Order) needsFirstOutcome() bool {
+	return o.startsList() || !o.IsKeyNew && o.FinalAt.IsZero() && o.getCheck() == ledger.CheckTags
+}
+
 // getCheck returns the check of the order's next transaction. A single payment has none, since its known count would
 // show whether it was signed offline. Its ID serves instead.
 func (o *Order) getCheck() ledger.Check {

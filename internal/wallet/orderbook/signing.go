@@ -164,7 +164,7 @@ func (b *Book) planTransactions(packet uint64, freeBytes int, mayMerge bool) (pl
 			}
 			transaction := planned[len(planned)-1]
 			transaction.Spans = append(transaction.Spans, span)
-			if order.startsList() {
+			if order.needsFirstOutcome() {
 				break // The other parts wait for its outcome.
 			}
 		}
