@@ -322,16 +322,20 @@ func TestResolvedListSkipsARowThatTheNextEditHasMoved(t *testing.T) {
 	})
 }
 
+func (p *testPhone) payFirstPartAndClose(rows []Output) {
+	_, err := p.Pay(Order{Key: "week", Outputs: rows, HasRandomKey: true})
+	p.n.Require(err)
+	p.n.WaitUntil("the list has started", recoveryTimeout, func() bool {
+		payment, err := p.GetPayment("week")
+		return err == nil && payment.Rows[0].Status == StatusConfirmed
+	})
+	p.n.Require(p.Close())
+}
+
 func TestResumedListSkipsTheRowsThatAnotherCopyPaidFromAnEditedFile(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		original, rows := n.connectPhone(0, lossless), buildList(200, 5)
-		_, err := original.Pay(Order{Key: "week", Outputs: rows, HasRandomKey: true})
-		n.Require(err)
-		n.WaitUntil("the list has started", recoveryTimeout, func() bool {
-			payment, err := original.GetPayment("week")
-			return err == nil && payment.Rows[0].Status == StatusConfirmed
-		})
-		n.Require(original.Close())
+		original.payFirstPartAndClose(rows)
 		edited := slices.Clone(rows)
 		edited[199] = newOutput(2, 5)
 		n.restoreFromPhrase(0).readHistory().payListAndResolve(edited)
@@ -352,4 +356,25 @@ func TestBackupPaysNoLaterPartOfAnEditedList(t *testing.T) {
 		time.Sleep(recoveryTimeout)
 		n.ExpectSpent(0, 500)
 	})
+}
+
+// In the second copy's file the rows that the first has not paid are scattered, or one is alone and far from its index.
+func TestResumedListSkipsTheRowsThatAnotherCopyPaidFromASortedFile(t *testing.T) {
+	rows := slices.Concat(buildList(200, 5), buildList(200, 6))
+	var scattered []Output
+	for index := range 100 {
+		scattered = append(scattered, rows[399-index], rows[index])
+	}
+	for name, edited := range map[string][]Output{"scattered": scattered, "alone": {rows[0], rows[399], rows[1]}} {
+		t.Run(name, func(t *testing.T) {
+			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+				original := n.connectPhone(0, lossless)
+				original.payFirstPartAndClose(rows)
+				n.restoreFromPhrase(0).readHistory().payListAndResolve(edited)
+				original.start().payHeldAgain("week")
+				original.waitForStatus("week", StatusConfirmed, recoveryTimeout)
+				n.ExpectSpent(0, 200*5+200*6)
+			})
+		})
+	}
 }

@@ -6,13 +6,14 @@
 
 **Cause.** A released order took outcomes only from equal parts. An edit changes its part, and an inserted row changes all later ones.
 
-**Fix.** It also takes each equal row that a part with the key's tags has paid, once per payment. Those parts follow the key's first use. Their tag is that of a part of the order, of the row after another such part, or of a row within 128 of where the order has their rows.
+**Fix.** It also takes each equal row that a part with the key's tags has paid, once per payment. Those parts follow the key's first use. Their tag is the key's for some first row, and they are a list start, are signed next to or follow another such part, or lie within 128 rows of where the order has theirs.
 A row with another amount is paid, as the user has asked.
 
-**What failed first.** Requiring a foreign part for row 0 missed the copy that had begun the list itself, and following only the lengths of parts missed a row that a second edit had moved. A language-model tester found both.
+**What failed first.** Requiring a foreign part for row 0 missed the copy that had begun the list itself, and following only the lengths of parts missed a row that a second edit had moved. A limit of 128 on the move then missed the scattered parts of a sorted file. A language-model tester found all three.
 
-**Limit.** A part that follows no known one is missed if its rows have moved by over 128.
+**Limits.** A lone part of a library's list without `HasRandomKey` is missed if its rows have moved by over 128, as is a scattered part beyond twice the order's length. The first part of each later
+list matches by chance once in 830 times for 10,000 rows, and once in 18,000 for 400 (calculated); its equal rows then show as paid.
 
 **Rejected.** Trying the tag of every row index: with 24 bits, one foreign part in 1,700 would match a list of 10,000 rows, and last week's equal rows would show as paid.
 
-**Cost.** None for other orders. **Tests.** `TestResolvedListSkipsTheRowsThatItsKeyHasPaid`, `TestResolvedListSkipsARowThatTheNextEditHasMoved`, `TestResumedListSkipsTheRowsThatAnotherCopyPaidFromAnEditedFile`.
+**Cost.** None for other orders. **Tests.** `TestResolvedListSkipsTheRowsThatItsKeyHasPaid`, `TestResolvedListSkipsARowThatTheNextEditHasMoved`, `TestResumedListSkipsTheRowsThatAnotherCopyPaidFromAnEditedFile`, `TestResumedListSkipsTheRowsThatAnotherCopyPaidFromASortedFile`.

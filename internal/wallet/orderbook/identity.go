@@ -2,6 +2,7 @@ package orderbook
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"slices"
 
@@ -113,7 +114,7 @@ func (b *Book) adoptForeignRows(order *Order) {
 }
 
 // listPartsSinceKey returns the tagged foreign parts that may follow the first use of the order's key, by this Book or
-// for row 0 by another. Among the many earlier ones, some would match a 24-bit tag by chance.
+// for row 0 by another, in the order of their signing. Among the many earlier ones, some would match a 24-bit tag by chance.
 func (b *Book) listPartsSinceKey(order *Order) (parts []ForeignPart) {
 	firstTag, firstIndex := order.getTag(Span{}), uint64(math.MaxUint64)
 	if !order.FinalAt.IsZero() {
@@ -127,7 +128,8 @@ func (b *Book) listPartsSinceKey(order *Order) (parts []ForeignPart) {
 			firstIndex = min(firstIndex, entry.Index)
 		}
 	}
-	for _, entry := range b.Foreign {
+	bySequence := func(a, b *ForeignEntry) int { return cmp.Compare(a.Sequence, b.Sequence) }
+	for _, entry := range slices.SortedFunc(slices.Values(b.Foreign), bySequence) {
 		for _, part := range entry.Parts {
 			if entry.Index+ledger.WindowSize >= firstIndex && isComparable(part) {
 				parts = append(parts, part)
@@ -137,17 +139,18 @@ func (b *Book) listPartsSinceKey(order *Order) (parts []ForeignPart) {
 	return parts
 }
 
-// maxRowShift is the distance by which edits may have moved the rows of a part that follows no other known one.
+// maxRowShift is the distance by which the rows of a part may have moved if nothing else relates it to the order.
 const maxRowShift = 128
 
-// selectPartsOfKey returns the parts that have the order's tag for a plausible first row: the first of one of the order's
-// parts, the one after a selected part, or one near the index of the part's rows in the order.
+// selectPartsOfKey returns the parts that have the order's tag for some first row. With thousands of rows that happens
+// by chance, so a part must also be a list start, be signed next to another such part, follow one, or be near the
+// index of its rows in the order.
 func selectPartsOfKey(order *Order, parts []ForeignPart) (selected []ForeignPart) {
 	rowIndexes, firstRowsByTag := map[ledger.Output]int{}, map[ledger.OrderTag][]int{}
 	for index, output := range slices.Backward(order.ListOutputs(0, len(order.Rows))) {
 		rowIndexes[output] = index
 	}
-	for firstRow := range len(order.Rows) + maxRowShift {
+	for firstRow := range 2*len(order.Rows) + maxRowShift { // The other copy's file may be longer.
 		tag := order.getTag(Span{FirstRow: firstRow})
 		firstRowsByTag[tag] = append(firstRowsByTag[tag], firstRow)
 	}
@@ -155,19 +158,29 @@ func selectPartsOfKey(order *Order, parts []ForeignPart) (selected []ForeignPart
 	for _, span := range order.listParts() {
 		pending = append(pending, span.FirstRow)
 	}
-	partsByTag := map[ledger.OrderTag][]ForeignPart{}
-	for _, part := range parts {
-		tag := ledger.OrderTag(part.Tag)
-		partsByTag[tag] = append(partsByTag[tag], part)
-		for _, firstRow := range firstRowsByTag[tag] {
+	listed := slices.DeleteFunc(slices.Clone(parts), func(part ForeignPart) bool { return len(part.ID) > 0 })
+	listFirstRows := func(position int) []int {
+		if position < 0 || position >= len(listed) {
+			return nil
+		}
+		return firstRowsByTag[ledger.OrderTag(listed[position].Tag)]
+	}
+	for position, part := range listed {
+		for _, firstRow := range listFirstRows(position) {
+			isPlausible := part.IsListStart || len(listFirstRows(position-1))+len(listFirstRows(position+1)) > 0
 			for offset, row := range part.Rows {
 				index, found := rowIndexes[row]
-				if shift := firstRow + offset - index; found && max(shift, -shift) <= maxRowShift {
-					pending = append(pending, firstRow)
-					break
-				}
+				shift := firstRow + offset - index
+				isPlausible = isPlausible || found && max(shift, -shift) <= maxRowShift
+			}
+			if isPlausible {
+				pending = append(pending, firstRow)
 			}
 		}
+	}
+	partsByTag := map[ledger.OrderTag][]ForeignPart{}
+	for _, part := range parts {
+		partsByTag[ledger.OrderTag(part.Tag)] = append(partsByTag[ledger.OrderTag(part.Tag)], part)
 	}
 	for ; len(pending) > 0; pending = pending[1:] {
 		tag := order.getTag(Span{FirstRow: pending[0]})
