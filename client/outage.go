@@ -23,13 +23,7 @@ const (
 // loadOnlineTime needs w.book. OnlineAt is current only if an order waits; otherwise the outage counts from Open.
 func (w *wallet) loadOnlineTime() {
 	account := &w.account
-	if account.OnlineAt.IsZero() || !account.HasLostLink && !slices.ContainsFunc(w.book.Orders, w.mayBeUnsent) {
-		if !account.OnlineNetworkTime.IsZero() {
-			account.EarlierOnlineAt = account.OnlineAt
-		}
-		if w.packets.earlierOutage = maxSpread; !account.EarlierOnlineAt.IsZero() {
-			w.packets.earlierOutage = readWallClock(w.config).Sub(account.EarlierOnlineAt).Abs()
-		}
+	if account.OnlineAt.IsZero() || !slices.ContainsFunc(w.book.Orders, w.mayBeUnsent) {
 		account.OnlineAt, account.OnlineHeight, account.OnlineNetworkTime = readWallClock(w.config), 0, time.Time{}
 	} else if account.OnlineNetworkTime.IsZero() {
 		// Without a known lag, a clock that is merely slow cannot be told from one that stopped.
@@ -55,7 +49,10 @@ func (w *wallet) measureOutageAcrossOpen() time.Duration {
 	if w.packets.hasConnected || w.link.GetFirstSessionTime().Sub(w.packets.connectedAt) <= maxConnectTime {
 		return 0
 	}
-	return w.packets.earlierOutage + w.measureOutage()
+	if w.account.ConnectedAt.IsZero() {
+		return maxSpread
+	}
+	return readWallClock(w.config).Sub(w.account.ConnectedAt).Abs()
 }
 
 // measureOutage returns the time since the last connected packet. A wall clock that has stepped back, as after an
@@ -102,11 +99,11 @@ func (w *wallet) advanceOnlineTime(height uint64) {
 	outage := max(w.measureOutage(), w.measureOutageAcrossOpen(), time.Duration(w.countMissedBlocks(height))*interval,
 		w.measureMissedTime(networkTime))
 	if !w.packets.hasConnected {
-		w.stageAccount() // for earlierOutage at the next Open
+		w.stageAccount() // for ConnectedAt at the next Open
 	}
 	wasInOutage, spreadCount := outage > maxBriefOutage, min(outage, maxSpread)/interval
 	w.account.OnlineAt, w.account.OnlineHeight, w.account.OnlineNetworkTime = now, height, networkTime
-	w.account.ClockLag = max(0, networkTime.Sub(now))
+	w.account.ConnectedAt, w.account.ClockLag = now, max(0, networkTime.Sub(now))
 	w.packets.connectedAt, w.packets.hasConnected = time.Now(), true
 	book.OnlineCount++
 	if wasInOutage {
@@ -122,17 +119,13 @@ func (w *wallet) advanceOnlineTime(height uint64) {
 			w.stageAccount()
 		}
 	}
-	if w.account.HasLostLink && !w.areOrdersDelayed() {
-		w.account.HasLostLink = false
-		w.stageAccount()
-	}
 }
 
-// noteLostLink runs for each packet that is built, and each cancellation that is signed, while the phone is not connected.
+// noteLostLink runs before each packet that is built while the phone is not connected. It revokes the acknowledgements,
+// since an entry may have lost what it acknowledged.
 func (w *wallet) noteLostLink() {
-	if !w.account.HasLostLink && len(w.book.Transactions) > 0 {
-		w.account.HasLostLink = true
-		w.stageAccount()
+	for _, transaction := range w.book.Transactions {
+		w.setUnacknowledged(transaction.Sequence, true)
 	}
 }
 
@@ -173,7 +166,7 @@ func (w *wallet) mayBeUnsent(order *orderbook.Order) bool {
 	if order.IsSentDirectly || !order.IsSentByPhone() {
 		return false
 	}
-	if order.HasRow(orderbook.StatusQueued) || w.account.HasLostLink && order.HasRow(orderbook.StatusSent) {
+	if order.HasRow(orderbook.StatusQueued) {
 		return true
 	}
 	return slices.ContainsFunc(w.book.ListTransactions(order), func(transaction *orderbook.Transaction) bool {

@@ -160,9 +160,6 @@ func (w *wallet) cancelOrder(target *orderbook.Order) error {
 		return ErrAlreadyFinal
 	default:
 		w.book.Cancel(target)
-		if !w.link.IsConnected() {
-			w.noteLostLink()
-		}
 	}
 	return nil
 }

@@ -52,14 +52,12 @@ type accountState struct {
 	OnlineHeight uint64 `json:"online_height,omitempty"`
 	// OnlineNetworkTime is the entry's clock at OnlineAt, or zero if it is unknown.
 	OnlineNetworkTime time.Time `json:"online_network_time,omitzero"`
-	// EarlierOnlineAt is the OnlineAt of a connection, from before an Open replaced it, or zero.
-	EarlierOnlineAt time.Time `json:"earlier_online_at,omitzero"`
+	// ConnectedAt is OnlineAt, except that Open never replaces it. It is zero until the first connection.
+	ConnectedAt time.Time `json:"connected_at,omitzero"`
 	// ClockLag is how far the wall clock was behind the entry's at the last connection.
 	ClockLag time.Duration `json:"clock_lag_ns,omitempty"`
-	// Unacknowledged holds the sequence numbers of the open transactions that no entry has acknowledged.
+	// Unacknowledged holds the sequence numbers of the open transactions that no entry has acknowledged since the link was last lost.
 	Unacknowledged []uint64 `json:"unacknowledged,omitempty"`
-	// HasLostLink is set from a loss of the connection with open transactions until those are sent again.
-	HasLostLink bool `json:"lost_link,omitempty"`
 	// CommitTime is a decaying maximum of the durations of the Store's commits.
 	CommitTime time.Duration `json:"commit_ns,omitempty"`
 

@@ -53,8 +53,6 @@ type packetState struct {
 	// connectedAt is the monotonic time of the latest connected packet, or of Open until hasConnected.
 	connectedAt  time.Time
 	hasConnected bool
-	// earlierOutage bounds the time for which the phone had been offline at Open.
-	earlierOutage time.Duration
 	// builtAt is the wall clock at the previous packet, and acknowledgedCount the link's count then.
 	builtAt           time.Time
 	acknowledgedCount uint32
@@ -94,7 +92,7 @@ func (w *wallet) buildRequest() (request []byte) {
 	if w.checkOnline() {
 		w.advanceOnlineTime(header.Height)
 	} else {
-		defer w.noteLostLink() // This packet may sign a transaction.
+		w.noteLostLink()
 	}
 	isHalted := w.packets.halt.update(header.Height, w.config.Network.genesis.Parameters.BlockInterval)
 	planned, isUrgent := w.selectQuery()

@@ -7,7 +7,7 @@ firewall had passed only small datagrams.
 
 **Cause.** Any session counted as online time, and a lost link was noted only when a packet was built.
 
-**Fix.** A packet counts as online only if an onion has been acknowledged since a recent previous one. A cancellation notes a lost link itself.
+**Fix.** A packet counts as online only if an onion has been acknowledged since a recent previous one. A cancellation is unacknowledged from its signature.
 
 A signed payment that waited after an outage was also shown as "It leaves in", although it may have executed. It now stays Unconfirmed
 (`wallet.TestSignedPaymentThatWaitsAfterAnOutageMayHaveMoved`). Its outcome still waits, since asking would name the account at the reconnection.
