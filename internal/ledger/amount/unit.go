@@ -55,8 +55,7 @@ func CanBeOneCurrency(first, second string) bool {
 // locale is a language tag or a hexadecimal Windows locale ID. With an unknown one the result denotes no currency.
 func QualifySymbol(symbol, locale string) string {
 	const languageIDMask = 0xffff // The higher bits select a calendar and digits.
-	term := Term{Codes: Currency{}.listCodes(symbol)}
-	if len(term.Codes) < 2 || locale == "" {
+	if locale == "" {
 		return symbol
 	}
 	var local Term
@@ -64,6 +63,13 @@ func QualifySymbol(symbol, locale string) string {
 		local.Codes = getVocabulary().locales[fmt.Sprintf("%#x", id&languageIDMask)]
 	} else if region, confidence := language.Make(locale).Region(); confidence == language.Exact {
 		local.Codes = getVocabulary().locales[strings.ToLower(region.String())]
+	}
+	if shared := local.ListSharedCodes(Term{Codes: getVocabulary().localSymbols[normalizeSymbol(symbol)]}); len(shared) > 0 {
+		return shared[0]
+	}
+	term := Term{Codes: Currency{}.listCodes(symbol)}
+	if len(term.Codes) < 2 {
+		return symbol
 	}
 	if local.Codes == nil {
 		return symbol + " of the unknown locale " + locale

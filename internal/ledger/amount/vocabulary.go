@@ -23,12 +23,21 @@ var (
 	extraSymbols = map[string]string{
 		"؋ af afs": "AFN", "um": "MRU", "le": "SLE", "bs": "VES", "zig": "ZWG", "us$ $us usd$ $usd u.s.d": "USD", "nis": "ILS", "sosh": "SOS", "$ z$": "ZWL", "xts": "XTS",
 		"shs /=": "KES SOS TZS UGX", "kshs": "KES", "ushs": "UGX", "tshs": "TZS", "cfa fcfa": "XAF XOF", "tl": "TRY", "грн": "UAH",
-		"rs": "INR LKR NPR PKR", "/-": "BDT INR KES LKR NPR PKR SOS TZS UGX",
+		"s/": "PEN", "bz$": "BZD", "j$": "JMD", "tt$": "TTD", "₨": "INR LKR MUR NPR PKR SCR", "rs": "INR LKR NPR PKR", "/-": "BDT INR KES LKR NPR PKR SOS TZS UGX",
 	}
 	extraNames = map[string]string{
 		"lira liras ليرة": "LBP SYP TRY", "rial rials riyal riyals": "IRR OMR QAR SAR YER", "usdollar usdollars": "USD", "sterling": "GBP", "يورو": "EUR",
 	}
 	extraQualifiers = map[string]string{"american américain américains usa": "USD", "zim": "ZWL", "uae": "AED"}
+	// extraLocales holds the locale IDs that only LibreOffice has.
+	extraLocales = map[string]string{
+		"0x65a": "HTG", "0x8009": "NAD", "0x8016": "AOA", "0x8041": "TZS", "0x8409": "GHS", "0x8809": "MWK", "0x9009": "GMD", "0x9809": "BWP", "0x9c09": "MUR",
+		"0xa009": "ZMW", "0xa409": "LKR", "0xa809": "NGN", "0xac09": "KES", "0xb009": "DKK", "0xb409": "ILS", "0x800c 0x840c 0x880c 0x8c0c": "XOF",
+	}
+	// localSymbols denote a currency only in a number format with one of its locales. Elsewhere many are ordinary letters.
+	localSymbols = map[string]string{
+		"f": "XAF XOF", "g": "HTG", "s": "KES SOS", "ssh": "SOS", "n": "NGN", "b": "PAB", "br": "ETB", "bs.s": "VES", "د.ا": "JOD", "रु रू": "INR NPR", "﷼": "IRR",
+	}
 )
 
 // codeIndex maps a key to the codes of the currencies that it can denote.
@@ -52,14 +61,14 @@ func (i codeIndex) addEntries(entries map[string]string, normalize func(string) 
 
 // vocabulary holds the spellings of every current currency.
 type vocabulary struct {
-	symbols codeIndex // by normalizeSymbol; it includes the codes
+	symbols, localSymbols codeIndex // by normalizeSymbol; symbols includes the codes
 	// These are by normalizeName. A name is a noun such as "dollars", and a qualifier a country or its adjective.
 	names, englishNames, qualifiers codeIndex
 	locales                         codeIndex // by a region or a Windows locale ID such as 0x409, in lower case
 }
 
 var getVocabulary = sync.OnceValue(func() *vocabulary {
-	v := &vocabulary{codeIndex{}, codeIndex{}, codeIndex{}, codeIndex{}, codeIndex{}}
+	v := &vocabulary{codeIndex{}, codeIndex{}, codeIndex{}, codeIndex{}, codeIndex{}, codeIndex{}}
 	for query := currency.Query(); query.Next(); {
 		unit := query.Unit()
 		local, _ := language.Compose(query.Region()) // A region alone is a valid tag.
@@ -77,6 +86,8 @@ var getVocabulary = sync.OnceValue(func() *vocabulary {
 		v.addValues(fields[0], fields[1], fields[2:])
 	}
 	v.symbols.addEntries(extraSymbols, normalizeSymbol)
+	v.localSymbols.addEntries(localSymbols, normalizeSymbol)
+	v.locales.addEntries(extraLocales, strings.ToLower)
 	v.names.addEntries(extraNames, normalizeName)
 	v.englishNames.addEntries(extraNames, normalizeName)
 	v.qualifiers.addEntries(extraQualifiers, normalizeName)

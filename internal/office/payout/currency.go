@@ -148,6 +148,9 @@ func (r *listReader) findUnits(row sheet.Row) *statedUnit {
 	for _, index := range r.units.columns {
 		// A column such as "amount in local currency" holds numbers, and no currency.
 		text := strings.TrimSpace(row.GetCell(index).Value)
+		if r.units.isLabelColumn[index] && strings.ContainsFunc(text, unicode.IsDigit) && r.options.Currency.HasNumericUnit(text) {
+			text = r.options.Currency.Code
+		}
 		if isNumber := strings.ContainsFunc(text, unicode.IsDigit) && !r.units.isLabelColumn[index]; text != "" && !isNumber {
 			spellings = append(spellings, text[:min(len(text), maxCellSize)])
 		}

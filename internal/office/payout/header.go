@@ -13,8 +13,12 @@ import (
 	"github.com/bilvana/mixledger/internal/office/sheet"
 )
 
-// maxListedColumns bounds the column names in an error.
-const maxListedColumns = 60
+const (
+	// maxListedColumns bounds the column names in an error.
+	maxListedColumns = 60
+	// maxHeaderSize bounds the column names with a delimiter each, since all are searched for currencies.
+	maxHeaderSize = 131072
+)
 
 // layout locates the columns in a table.
 type layout struct {
@@ -216,6 +220,9 @@ func findHeader(table sheet.Table, options Options) (_ *layout, likelyHeader []s
 func newLayout(table sheet.Table, header sheet.Row, options Options) (*layout, error) {
 	accountName, amountName, referenceName := options.getColumnNames()
 	found := &layout{table: table, headerRow: header.Number, names: listNames(header), reference: -1}
+	if len(strings.Join(found.names, ",")) > maxHeaderSize {
+		return nil, fmt.Errorf("row %d: the header exceeds %d bytes; delete the columns that the payout does not need", header.Number, maxHeaderSize)
+	}
 	found.source = Source{Worksheet: table.Name, HeaderRow: header.Number}
 	for _, column := range []struct {
 		selector    string

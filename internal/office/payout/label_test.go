@@ -128,3 +128,74 @@ func TestTitleAndFooterBeyondTheirLimitAreRefused(t *testing.T) {
 		requireResult(t, name, testCase.data, testOptions, testCase.expected)
 	}
 }
+
+// All but the last five are the default formats of LibreOffice 7.4.
+func TestDefaultCurrencyFormatOfALocaleDenotesOnlyItsCurrency(t *testing.T) {
+	for symbol, code := range map[string]string{
+		"د.إ\u200f-3801": "AED", "Kz-8016": "AOA", "$-2C0A": "ARS", "$-C09": "AUD", "৳-845": "BDT", "د.ب.\u200f-3C01": "BHD", "Bs-400A": "BOB",
+		"R$-416": "BRL", "P-9809": "BWP", "BZ$-2809": "BZD", "$-1009": "CAD", "$-C0C": "CAD", "CHF-100C": "CHF", "$-340A": "CLP",
+		"$-240A": "COP", "₡-140A": "CRC", "kr.-B009": "DKK", "RD$-1C0A": "DOP", "د.ج.\u200f-1401": "DZD", "ج.م.\u200f-C01": "EGP", "ETB-45E": "ETB",
+		"€-1809": "EUR", "€-C0A": "EUR", "€-80C": "EUR", "€-40C": "EUR", "€-140C": "EUR", "€-180C": "EUR", "€-816": "EUR",
+		"£-809": "GBP", "GH₵-8409": "GHS", "D-9009": "GMD", "Q-100A": "GTQ", "HK$-3C09": "HKD", "L-480A": "HNL", "G-65A": "HTG",
+		"\u200e₪-B409": "ILS", "₹-445": "INR", "₹-4009": "INR", "₹-439": "INR", "د.ع.\u200f-801": "IQD", "﷼-429": "IRR", "J$-2009": "JMD",
+		"د.أ.\u200f-2C01": "JOD", "KSh-AC09": "KES", "د.ك\u200f-3401": "KWD", "ل.ل.\u200f-3001": "LBP", "Rs-A409": "LKR", "د.ل.\u200f-1001": "LYD", "د.م.\u200f-1801": "MAD",
+		"₨-9C09": "MUR", "MK-8809": "MWK", "$-80A": "MXN", "RM-4409": "MYR", "$-8009": "NAD", "₦-A809": "NGN", "C$-4C0A": "NIO",
+		"रू-461": "NPR", "$-1409": "NZD", "ر.ع-2001": "OMR", "B/.-180A": "PAB", "S/-280A": "PEN", "Php-3409": "PHP", "₨-420": "PKR",
+		"₲-3C0A": "PYG", "ر.ق.\u200f-4001": "QAR", "₽-419": "RUB", "ر.س.\u200f-401": "SAR", "Ssh-477": "SOS", "ل.س.\u200f-2801": "SYP", "د.ت.\u200f-1C01": "TND",
+		"₺-41F": "TRY", "TT$-2C09": "TTD", "TSh-8041": "TZS", "грн.-422": "UAH", "$-409": "USD", "$-300A": "USD", "$-500A": "USD",
+		"$-380A": "UYU", "Bs.S.-200A": "VES", "F-800C": "XOF", "F-840C": "XOF", "F-300C": "XOF", "F-340C": "XOF", "F-880C": "XOF",
+		"F-280C": "XOF", "F-8C0C": "XOF", "ر.ي.\u200f-2401": "YER", "R-1C09": "ZAR", "K-A009": "ZMW", "د.ا.-2C01": "JOD", "Br-472": "ETB",
+		"रु-461": "NPR", "S-441": "KES", "S/.-280A": "PEN",
+	} {
+		data := buildFormattedList(t, "[$"+symbol+"]\\ #,##0.00")
+		requireResult(t, symbol, data, buildOptions(code), "total 5.00.")
+		for _, otherCode := range []string{"USD", "XAF", "INR"} {
+			if otherCode != code {
+				requireResult(t, symbol+" on "+otherCode, data, buildOptions(otherCode), "row 2: the currency is")
+			}
+		}
+	}
+}
+
+func TestCurrencyLabelEndsBeforeARemarkOnFees(t *testing.T) {
+	for _, title := range []string{"Amounts in USD before fees", "Amounts in USD including transport", "All amounts are in US dollars and exclude fees"} {
+		requireResult(t, title, buildTitledList(title), buildOptions("USD"), "total ")
+		requireResult(t, title, buildTitledList(title), buildOptions("KES"), "row 1: the file names the currency")
+	}
+}
+
+func TestCurrencyColumnMayHoldNumericCodes(t *testing.T) {
+	for label, expected := range map[string]string{
+		"840": "total 50.00.", "USD (840)": "total 50.00.", "404": `the currency is "404"`, "USD (404)": "the currency is", "USD 000": "the currency is",
+	} {
+		requireResult(t, label, []byte(fillAccounts("account;amount;currency\n$A;50;"+label)), dollarOptions, expected)
+	}
+}
+
+func TestScaleInATitleOrANumberFormatIsRefused(t *testing.T) {
+	for _, title := range []string{"Unit: thousands", "Units: cents"} {
+		requireResult(t, title, buildTitledList(title), dollarOptions, "row 1: the file names the currency")
+	}
+	for format, expected := range map[string]string{"#,##0,": `the currency is "thousands"`, "0.0,,": `the currency is "thousands"`, "#,##0.00": "total 5.00.", `0\,\-`: "total 5.00."} {
+		requireResult(t, format, buildFormattedList(t, format), dollarOptions, expected)
+	}
+}
+
+func TestKnownIssueWordThatSpellsACurrencyRefusesACleanList(t *testing.T) {
+	for _, title := range []string{"Filter: ALL", "Lira district payout", "Amounts in bold were changed"} {
+		t.Run(title, func(t *testing.T) {
+			list, err := ReadList(buildTitledList(title), dollarOptions)
+			if err != nil {
+				t.Fatal(err)
+			}
+			knownissue.ExpectFailure(t, list.Validate())
+		})
+	}
+}
+
+func TestOversizedHeaderIsRefused(t *testing.T) {
+	for columnCount, expected := range map[int]string{1000: "total 50.00.", 16000: "row 1: the header exceeds 131072 bytes"} {
+		text := "account,amount" + strings.Repeat(",answer to a long question of the survey", columnCount) + "\n$A,50"
+		requireResult(t, expected, []byte(fillAccounts(text)), dollarOptions, expected)
+	}
+}

@@ -13,28 +13,10 @@ import (
 	"github.com/bilvana/mixledger/internal/office/sheet"
 )
 
-// cancellationPhrases omits the statuses of a report, such as "rejected", whose rows may be paid again.
-var cancellationPhrases = strings.Split("cancelled,canceled,cancel,voided,void,do not pay,don't pay,don’t pay,dont pay,not to pay,not to be paid,"+
-	"no payment,stop payment,on hold,withdrawn,removed,deleted,delete,duplicate,suspended,excluded,ineligible,not eligible,deceased,"+
-	"annulée,annulé,annule,ne pas payer,anulado,anulada,cancelado,cancelada,no pagar,não pagar,ملغى,ملغية,ملغي,ملغاة,لا يدفع,"+
-	"отменено,отменен,отменён,скасовано,iptal,imefutwa", ",")
-
 var (
-	cancellationWords = strings.Join(cancellationPhrases, "|")
-	// cancellation matches a remark in which such a word is a statement, and not the adjective of "cancelled card".
-	cancellation = regexp.MustCompile(`(?i)(?:^|[-–(\[,;:.*#!/]|\b(?:payment|row|transfer|is|was|please|to be))\s*(?:` + cancellationWords + `)` +
-		`(?:\s*(?:$|[^\pL\s])|\s(?:by|on|per|due|as|because|since|of|until|after|this|from|in)\b)`)
-	cancellationHeader = regexp.MustCompile(`(?i)^(?:is )?(?:` + cancellationWords + `) ?(?:\?|\(.*)?$`)
-	negation           = regexp.MustCompile(`(?i)^(?:no?|non|não|false|0|-|–|n/?a|لا|нет|ні|hayır|hapana)$`)
-	legendSubject      = regexp.MustCompile(`(?i)(?:^|\PL)(?:` + cancellationWords + `)(?:\PL|$)`)
-	legendColour       = regexp.MustCompile(`(?i)\b(?:colou?r|highlight|shad|red\b|yellow|gr[ae]y|green|blue|orange|pink|rouge|jaune|gris|roj[oa]|amarill)|أحمر`)
+	legendSubject = regexp.MustCompile(`(?i)(?:^|\PL)(?:` + cancellationWords + `)(?:\PL|$)`)
+	legendColour  = regexp.MustCompile(`(?i)\b(?:colou?r|highlight|shad|red\b|yellow|gr[ae]y|green|blue|orange|pink|rouge|jaune|gris|roj[oa]|amarill)|أحمر`)
 )
-
-func mayCancel(remark string) bool {
-	// The search for the phrases takes a small fraction of the expression's time.
-	lower := strings.ToLower(remark)
-	return slices.ContainsFunc(cancellationPhrases, func(phrase string) bool { return strings.Contains(lower, phrase) }) && cancellation.MatchString(lower)
-}
 
 // rowColours holds the colours of a row's account and amount.
 type rowColours [2]sheet.Colours
@@ -47,13 +29,16 @@ func isRed(colours sheet.Colours) bool { return colours.Fill.IsRed() || colours.
 type markFinder struct {
 	isFlagColumn []bool        // by column: its header is a word such as "cancelled"
 	redRows      map[int][]int // by column
+	colouredRows []int         // with any colour in an unmapped column
 	rowCount     int
 	// legendRow is a row around the list that says that a colour cancels, or 0.
 	legendRow int
+	// legendRowsByFont holds the rows that say so if a payment has their font colour.
+	legendRowsByFont map[sheet.Colour]int
 }
 
 func newMarkFinder(layout *layout) markFinder {
-	finder := markFinder{redRows: make(map[int][]int)}
+	finder := markFinder{redRows: make(map[int][]int), legendRowsByFont: make(map[sheet.Colour]int)}
 	for _, name := range layout.names {
 		finder.isFlagColumn = append(finder.isFlagColumn, cancellationHeader.MatchString(normalizeName(name)))
 	}
@@ -63,29 +48,53 @@ func newMarkFinder(layout *layout) markFinder {
 // collectLegend takes a row above or below the list, and its text.
 func (f *markFinder) collectLegend(row sheet.Row, text string) {
 	text = text[:min(len(text), maxMentionTextSize)]
-	hasSample := slices.ContainsFunc(row.Cells, func(cell sheet.Cell) bool { return cell.Colours != sheet.Colours{} })
-	if legendSubject.MatchString(text) && (hasSample || legendColour.MatchString(text)) {
+	if !legendSubject.MatchString(text) {
+		return
+	}
+	if legendColour.MatchString(text) || slices.ContainsFunc(row.Cells, func(cell sheet.Cell) bool { return cell.Colours.Fill != 0 }) {
 		f.legendRow = row.Number
 	}
+	for _, cell := range row.Cells {
+		if cell.Colours.Font != 0 {
+			f.legendRowsByFont[cell.Colours.Font] = row.Number
+		}
+	}
+}
+
+// hasRedMark reports whether the cell at index shows a red that neither its column nor the row's account has.
+func hasRedMark(row sheet.Row, index int, account sheet.Colours) bool {
+	cell := row.Cells[index]
+	isMark := func(colour sheet.Colour, usual ...sheet.Colour) bool {
+		return colour.IsRed() && !slices.Contains(usual, colour)
+	}
+	return isMark(cell.Colours.Fill, account.Fill, row.GetColumnFill(index)) || isMark(cell.Colours.Font, account.Font) && !isBlank(cell)
 }
 
 // collectMarks takes a payment's row, and returns its remark that may cancel it, or "".
 func (r *listReader) collectMarks(row sheet.Row) (remark string) {
 	r.marks.rowCount++
+	isColoured := false
 	for index, cell := range row.Cells {
-		if index == r.layout.account || index == r.layout.amount || isBlank(cell) {
+		if index == r.layout.account || index == r.layout.amount {
 			continue
 		}
-		if isRed(cell.Colours) && cell.Colours != row.GetCell(r.layout.account).Colours {
+		if hasRedMark(row, index, row.GetCell(r.layout.account).Colours) {
 			r.marks.redRows[index] = append(r.marks.redRows[index], row.Number)
 		}
+		if isBlank(cell) {
+			continue
+		}
+		isColoured = isColoured || cell.Colours != sheet.Colours{}
 		if index < len(r.marks.isFlagColumn) && r.marks.isFlagColumn[index] {
 			if text, _ := cell.FormatText(); !negation.MatchString(strings.TrimSpace(text)) { // An unreadable value is no negation.
 				remark = r.layout.names[index] + ": " + text[:min(len(text), maxCellSize)]
 			}
-		} else if text := cell.Value[:min(len(cell.Value), maxCellSize)]; cell.Kind == sheet.Text && mayCancel(text) {
-			remark = text
+		} else if cell.Kind == sheet.Text && mayCancel(cell.Value) {
+			remark = cell.Value[:min(len(cell.Value), maxCellSize)]
 		}
+	}
+	if isColoured {
+		r.marks.colouredRows = append(r.marks.colouredRows, row.Number)
 	}
 	return strings.Clone(remark)
 }
@@ -93,10 +102,16 @@ func (r *listReader) collectMarks(row sheet.Row) (remark string) {
 // checkColours refuses each payment whose account or amount has an unusual colour, or that has a red cell.
 func (r *listReader) checkColours(payments []record) {
 	usual := listUsualColours(payments)
-	if r.marks.legendRow != 0 {
-		usual = []rowColours{{}}
+	for _, colours := range usual {
+		r.marks.legendRow = cmp.Or(r.marks.legendRow, r.marks.legendRowsByFont[colours[0].Font], r.marks.legendRowsByFont[colours[1].Font])
 	}
 	isMarked := make(map[int]bool)
+	if r.marks.legendRow != 0 {
+		usual = []rowColours{{}}
+		for _, row := range r.marks.colouredRows {
+			isMarked[row] = true
+		}
+	}
 	for _, rows := range r.marks.redRows {
 		if len(rows) < r.marks.rowCount || r.marks.legendRow != 0 {
 			for _, row := range rows {

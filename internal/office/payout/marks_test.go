@@ -1,9 +1,11 @@
 package payout
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/xuri/excelize/v2"
@@ -47,6 +49,7 @@ func TestRowWithAnUnusualColourIsRefused(t *testing.T) {
 		{".y.", "A", "C", "", []int{3}}, {"r.", "A", "C", "", []int{2}}, {"rr.", "B", "B", "", []int{2, 3}}, {".r.r", "C", "C", "", []int{3, 5}},
 		{".G.G", "A", "C", "", []int{3, 5}}, {"..T", "A", "C", "", []int{4}}, {".b.y.b.b", "A", "C", "", []int{5}}, {"..R.", "A", "A", "", []int{4}},
 		{"...bb", "A", "C", "", []int{5, 6}}, {".b.b", "A", "C", "Shaded rows: do not pay", []int{3, 5}},
+		{"..y.", "A", "A", "Yellow rows are cancelled", []int{4}},
 	} {
 		list, err := ReadList(buildColouredList(t, test.pattern, test.firstColumn, test.lastColumn, test.footer), testOptions)
 		if err != nil {
@@ -65,15 +68,78 @@ func TestRowCancelledByAColourIsRefused(t *testing.T) {
 	}), testOptions, "row 2: the row has a colour, and row 4 says")
 }
 
+func TestRedMarkIsFoundInEmptyCellsAndTextRuns(t *testing.T) {
+	setFill := func(file *excelize.File, first, last string) error {
+		style, err := file.NewStyle(buildFillStyle("F4CCCC"))
+		return errors.Join(err, file.SetCellStyle("Week 1", first, last, style))
+	}
+	for name, test := range map[string]struct {
+		edit      func(file *excelize.File) error
+		isRefused bool
+	}{
+		"empty cell": {func(file *excelize.File) error { return setFill(file, "E3", "E3") }, true},
+		"text run": {func(file *excelize.File) error {
+			return file.SetCellRichText("Week 1", "E3", []excelize.RichTextRun{{Text: "moved "}, {Text: "away", Font: &excelize.Font{Color: "FF0000"}}})
+		}, true},
+		"number format": {func(file *excelize.File) error {
+			style, err := file.NewStyle(&excelize.Style{CustomNumFmt: new("[Red]0.00")})
+			return errors.Join(err, file.SetCellStyle("Week 1", "C3", "C3", style))
+		}, true},
+		"theme": {func(file *excelize.File) error {
+			file.Theme.ThemeElements.ClrScheme.Accent2.SrgbClr.Val = new("C0504D")
+			style, err := file.NewStyle(&excelize.Style{Font: &excelize.Font{ColorTheme: new(5)}})
+			return errors.Join(err, file.SetCellStyle("Week 1", "A3", "A3", style))
+		}, true},
+		"column with empty cells": {func(file *excelize.File) error {
+			return errors.Join(file.SetCellStr("Week 1", "E3", "new"), setFill(file, "E2", "E5"))
+		}, false},
+		"column style": {func(file *excelize.File) error {
+			style, err := file.NewStyle(buildFillStyle("F4CCCC"))
+			err = errors.Join(err, file.SetColStyle("Week 1", "E", style))
+			return errors.Join(err, file.SetSheetRow("Week 1", "A6", &[]any{"Amal", ledger.FormatAccount(9), 5}))
+		}, false},
+	} {
+		expected := map[bool]string{true: "row 3: the row's colour differs", false: "total "}[test.isRefused]
+		requireResult(t, name, reviseWorkbook(t, buildColouredList(t, "....", "A", "C", ""), test.edit), testOptions, expected)
+	}
+}
+
+func reviseWorkbook(t *testing.T, data []byte, edit func(file *excelize.File) error) []byte {
+	file, err := excelize.OpenReader(bytes.NewReader(data))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var output bytes.Buffer
+	if err := errors.Join(edit(file), file.Write(&output), file.Close()); err != nil {
+		t.Fatal(err)
+	}
+	return output.Bytes()
+}
+
+func TestFooterInAColouredFontIsALegendOnlyForThatFont(t *testing.T) {
+	for pattern, expected := range map[string]string{".b.b": "total 20.00.", "GGG.": "row 7 says that a colour cancels"} {
+		requireResult(t, pattern, reviseWorkbook(t, buildColouredList(t, pattern, "A", "C", "Duplicates removed"), func(file *excelize.File) error {
+			style, err := file.NewStyle(&excelize.Style{Font: &excelize.Font{Color: "A6A6A6"}})
+			return errors.Join(err, file.SetCellStyle("Week 1", "A7", "A7", style))
+		}), testOptions, expected)
+	}
+}
+
 func TestRowCancelledByARemarkIsRefused(t *testing.T) {
 	for expected, cells := range map[string][][2]string{
 		"row 2: the remark": {
 			{"note", "CANCELLED"}, {"name", "Amal (cancelled)"}, {"note", "Moved away, do not pay!"}, {"reference", "void"}, {"note", "Payment cancelled by Omar"},
 			{"statut", "Annulé"}, {"note", "ملغى"}, {"note", "duplicate of row 7"}, {"Cancelled?", "x"}, {"do not pay", "yes"},
+			{"note", "Do not pay yet"}, {"note", "Payment has been cancelled"}, {"note", "Cancelled for fraud"}, {"note", "\"Moved away\nCancelled\""},
+			{"note", "❌ CANCELLED"}, {"note", "Do\u00a0not pay"}, {"note", "DO_NOT_PAY"}, {"note", "Paiement annulé"}, {"note", "On hold pending verification"},
+			{"note", "İptal edildi"}, {"note", "Beneficiary deceased"}, {"note", "no - cancelled"}, {"note", "card cancelled so do not pay"}, {"note", "do not pay card lost"},
+			{"note", "Husband: cancelled"}, {"note", strings.Repeat("visited again. ", 30) + "Cancelled"},
 		},
 		"total 50.00.": {
 			{"note", "replaces a cancelled card"}, {"note", "Deceased husband"}, {"note", "avoid Fridays"}, {"status", "rejected"}, {"status", "already paid"},
 			{"Cancelled?", "No"}, {"Cancelled?", ""}, {"note", "new phone, checked"},
+			{"Duplicate?", "Unique"}, {"Duplicate?", "None"}, {"Duplicate?", "Not a duplicate"}, {"Duplicate check", "Non-duplicate"},
+			{"note", "\"Widow; husband is deceased\""}, {"note", "Orphan (father: deceased)"}, {"note", "no longer on hold"},
 		},
 	} {
 		for _, cell := range cells {

@@ -35,10 +35,10 @@ var (
 	// otherSubject matches what follows "Amounts in" and is a notation, a method or a date.
 	otherSubject = regexp.MustCompile(`(?i)^(?:(?:words|letters|figures|numbers|full|total|cash|this|these|(?:[1-9]|two|three) \pL+)\b|` + periodWords + `)`)
 	// labelEnd matches the start of the next statement after a label.
-	labelEnd = regexp.MustCompile(`(?i)[;|]|(?:,[\pL ]+|\s\pL+):|[\s(](?:(?:for|at|per|as|unless|only|each|rounded)\b|` + periodWords + `)`)
+	labelEnd = regexp.MustCompile(`(?i)[;|]|(?:,[\pL ]+|\s\pL+):|[\s(](?:(?:for|at|per|as|unless|only|each|rounded|before|after|(?:and )?(?:in|ex)clud(?:es?|ing))\b|` + periodWords + `)`)
 	// scale matches a word for a multiple or a fraction, and scaleMarker the text before it that applies it to the amounts.
 	scale       = regexp.MustCompile(`(?i)^(?:` + scaleWords + `)(?:[^\pL\d]|$)`)
-	scaleMarker = regexp.MustCompile(`(?i)(?:(?:^|\PL)(?:in|en|em|amounts?)[\s_]+|\()['’]?$`)
+	scaleMarker = regexp.MustCompile(`(?i)(?:(?:^|\PL)(?:in|en|em|amounts?|units?:)[\s_]+|\()['’]?$`)
 	// properNameHeader matches the header of a column whose values, such as "Lira", name a location or a person.
 	properNameHeader = regexp.MustCompile(`^(?:(?:district|region|town|city|village|camp|location)(?: name)?|(?:first |last |family |sur)?name)$`)
 	// signOff matches "Amounts approved by", which a person's name follows.

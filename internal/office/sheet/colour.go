@@ -1,6 +1,10 @@
 package sheet
 
-import "strconv"
+import (
+	"math"
+	"strconv"
+	"strings"
+)
 
 // Colour identifies the colour of a fill or a font. Zero is a white fill, and a black or dark grey font.
 type Colour uint32
@@ -16,21 +20,50 @@ const (
 	patternColour
 
 	rgbMask = 0xffffff
+	pureRed = rgbColour | 0xff0000
 )
 
 func (c Colour) getChannels() (red, green, blue int) {
 	return int(c >> 16 & 0xff), int(c >> 8 & 0xff), int(c & 0xff)
 }
 
-// IsRed reports whether c is a red or a pink. The colours of a workbook's theme are not resolved.
+// IsRed reports whether c is a red or a pink.
 func (c Colour) IsRed() bool {
 	const minExcess, maxHueError = 0x28, 0x18
 	red, green, blue := c.getChannels()
 	return c&^rgbMask == rgbColour && red-max(green, blue) >= minExcess && green-blue < max(maxHueError, (red-green)/2)
 }
 
+// themePalette holds the accents of a workbook's theme, which are its colours from firstAccentIndex.
+type themePalette struct {
+	accents [6]Colour
+	parent  string // the name of the previous element
+}
+
+const firstAccentIndex = 4
+
+func (p *themePalette) startElement(name, attributes []byte) error {
+	if number, isAccent := strings.CutPrefix(p.parent, "accent"); isAccent && string(name) == "srgbClr" {
+		index, _ := strconv.Atoi(number) // 0 is no accent.
+		rgb, err := strconv.ParseUint(getAttributeText(attributes, "val"), 16, 24)
+		if err == nil && index >= 1 && index <= len(p.accents) && p.accents[index-1] == 0 {
+			p.accents[index-1] = rgbColour | Colour(rgb)
+		}
+	}
+	p.parent = string(name)
+	return nil
+}
+
+// applyTint mixes c with white, or with black if tint is negative.
+func (c Colour) applyTint(tint float64) Colour {
+	tint = min(max(tint, -1), 1)
+	mixChannel := func(channel int) Colour { return Colour(float64(channel)*(1-math.Abs(tint))+0xff*max(tint, 0)) & 0xff }
+	red, green, blue := c.getChannels()
+	return rgbColour | mixChannel(red)<<16 | mixChannel(green)<<8 | mixChannel(blue)
+}
+
 // parseColour reads a colour element of a font or a fill (ECMA-376 part 1, 18.8.19).
-func parseColour(attributes []byte, isFont bool) Colour {
+func (p *themePalette) parseColour(attributes []byte, isFont bool) Colour {
 	const maxDarkChannel, maxDarkTint, whiteTheme, blackTheme, red = 0x50, 0.3, 0, 1, 0xff0000
 	rgb, rgbError := strconv.ParseUint(getAttributeText(attributes, "rgb"), 16, 32)
 	theme, themeError := strconv.ParseUint(getAttributeText(attributes, "theme"), 10, 8)
@@ -40,6 +73,9 @@ func parseColour(attributes []byte, isFont bool) Colour {
 	case themeError == nil:
 		if isFont && theme == blackTheme && tint <= maxDarkTint || !isFont && theme == whiteTheme && tint >= 0 {
 			return 0
+		}
+		if accent := getOrZero(p.accents[:], int(theme)-firstAccentIndex).applyTint(tint); accent.IsRed() {
+			return accent
 		}
 		return themeColour | Colour(theme)<<8 | Colour(uint8(int(100*tint)))
 	case rgbError != nil && indexError == nil:
@@ -64,6 +100,7 @@ func parseColour(attributes []byte, isFont bool) Colour {
 
 // colourTable collects the colours of each cell style.
 type colourTable struct {
+	theme        themePalette
 	fonts, fills []Colour  // by ID
 	styles       []Colours // by style index
 	isSolid      bool      // in the current fill
@@ -75,7 +112,7 @@ func (t *colourTable) startElement(section, name string, attributes []byte) {
 	case "fonts/font":
 		t.fonts = append(t.fonts, 0)
 	case "fonts/color":
-		setLast(t.fonts, parseColour(attributes, true))
+		setLast(t.fonts, t.theme.parseColour(attributes, true))
 	case "fills/fill":
 		t.fills, t.isSolid = append(t.fills, 0), false
 	case "fills/patternFill":
@@ -87,7 +124,7 @@ func (t *colourTable) startElement(section, name string, attributes []byte) {
 		setLast(t.fills, patternColour)
 	case "fills/fgColor":
 		if t.isSolid {
-			setLast(t.fills, parseColour(attributes, false))
+			setLast(t.fills, t.theme.parseColour(attributes, false))
 		}
 	case "cellXfs/xf":
 		fillID, _ := strconv.Atoi(getAttributeText(attributes, "fillId")) // The default is the first.

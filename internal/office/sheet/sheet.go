@@ -50,6 +50,7 @@ type Row struct {
 	Hidden bool
 	// HiddenColumns is indexed like Cells, and can be shorter.
 	HiddenColumns []bool
+	columnFills   []Colour
 	Err           error // the row is malformed; later rows can still be read
 }
 
@@ -65,6 +66,9 @@ func (r Row) GetCell(index int) Cell {
 func (r Row) IsColumnHidden(index int) bool {
 	return index < len(r.HiddenColumns) && r.HiddenColumns[index]
 }
+
+// GetColumnFill returns the fill that the whole column at index has.
+func (r Row) GetColumnFill(index int) Colour { return getOrZero(r.columnFills, index) }
 
 // FormatColumn returns the letters of the column at index: A, B, ... Z, AA.
 func FormatColumn(index int) string {

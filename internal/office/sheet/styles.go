@@ -22,6 +22,7 @@ type numberFormat struct {
 	problem         string // dateProblem, percentageProblem or empty
 	label           string // see Cell.Label
 	labelLocale     string
+	isRed           bool   // for every positive number
 	integerTemplate string // see parseIntegerTemplate
 }
 
@@ -66,12 +67,22 @@ func (t *styleTable) startElement(name, attributes []byte) error {
 }
 
 // textEffects summarises the fonts of one cell's characters.
-type textEffects struct{ hasAny, isStruck bool }
+type textEffects struct{ hasAny, isStruck, isRed bool }
 
-func (e *textEffects) addElement(name string, attributes []byte) {
+func (e *textEffects) addElement(name string, attributes []byte, theme *themePalette) {
 	if isTextEffect(name, attributes) {
 		e.hasAny, e.isStruck = true, e.isStruck || name == "strike"
 	}
+	e.isRed = e.isRed || name == "color" && theme.parseColour(attributes, true).IsRed()
+}
+
+// applyTo adds the effects to cell. Any red characters make its font red.
+func (e textEffects) applyTo(cell Cell) Cell {
+	cell.HasTextEffect, cell.IsStruck = cell.HasTextEffect || e.hasAny, cell.IsStruck || e.isStruck
+	if e.isRed {
+		cell.Colours.Font = pureRed
+	}
+	return cell
 }
 
 // isTextEffect reports whether an element of a font makes its characters struck through, superscript or subscript.
@@ -127,6 +138,8 @@ var (
 // dateLetters are the date and time placeholders in lower case, with those that localised programs write.
 const dateLetters = "dmyhsegbjtaдмгчวดป"
 
+func isDigitPlaceholder(token string) bool { return token == "0" || token == "#" || token == "?" }
+
 // parseNumberFormat reads a format code. Letter case has no meaning in it.
 func parseNumberFormat(code string) (format numberFormat) {
 	var hasDateLetter, hasDigit bool
@@ -135,8 +148,9 @@ func parseNumberFormat(code string) (format numberFormat) {
 	if !slices.ContainsFunc(tokens, conditionDirective.MatchString) {
 		end := slices.Index(tokens, ";")
 		tokens, format.integerTemplate = tokens[:end+1], parseIntegerTemplate(tokens[:end])
+		format.isRed = slices.ContainsFunc(tokens, func(token string) bool { return strings.EqualFold(token, "[red]") })
 	}
-	for _, token := range tokens {
+	for index, token := range tokens {
 		lower := strings.ToLower(token)
 		switch {
 		case token == ";":
@@ -156,7 +170,9 @@ func parseNumberFormat(code string) (format numberFormat) {
 			format.label += strings.Trim(token, `"\`)
 		case token == "%":
 			return numberFormat{problem: percentageProblem}
-		case token == "0", token == "#", token == "?", lower == "general", lower == "standard":
+		case token == "," && index > 0 && isDigitPlaceholder(tokens[index-1]) && !isDigitPlaceholder(tokens[index+1]):
+			format.label += " thousands " // The cell shows its number divided by 1,000.
+		case isDigitPlaceholder(token), lower == "general", lower == "standard":
 			hasDigit, format.label = true, format.label+" "
 		default:
 			hasDateLetter, format.label = hasDateLetter || strings.Contains(dateLetters, lower), format.label+token
@@ -171,7 +187,7 @@ func joinLabelWords(literals string) string {
 	isPunctuation := func(character rune) bool { return !unicode.In(character, unicode.L, unicode.M, unicode.Sc) }
 	var words []string
 	for word := range strings.FieldsSeq(literals) {
-		if word != "/=" && word != "/-" { // These denote shillings or rupees.
+		if !slices.Contains([]string{"/=", "/-", "S/", "S/."}, word) { // These denote shillings, rupees or soles.
 			word = strings.TrimFunc(word, isPunctuation)
 		}
 		if word != "" && !slices.Contains(words, word) {

@@ -58,20 +58,24 @@ func (w *workbook) iterateRows(partName string, ranges *worksheetRanges) iter.Se
 
 func isTrue(value []byte) bool { return string(value) == "1" || string(value) == "true" }
 
-// hideColumns records a <col> element that a spreadsheet does not show.
-func (s *rowScanner) hideColumns(attributes []byte) error {
+// readColumns records a <col> element that a spreadsheet does not show, or that has a fill.
+func (s *rowScanner) readColumns(attributes []byte) error {
 	width, err := strconv.ParseFloat(string(getAttribute(attributes, "width")), 64)
-	if isTooNarrow := err == nil && width < minVisibleWidth; !isTooNarrow && !isTrue(getAttribute(attributes, "hidden")) {
+	isHidden := err == nil && width < minVisibleWidth || isTrue(getAttribute(attributes, "hidden"))
+	styleIndex, _ := strconv.Atoi(string(getAttribute(attributes, "style"))) // The default is the first.
+	fill := getOrZero(s.book.styles.colours.styles, styleIndex).Fill
+	if !isHidden && fill == 0 {
 		return nil
 	}
 	if s.row.HiddenColumns == nil {
-		s.row.HiddenColumns = make([]bool, maxColumnCount)
+		s.row.HiddenColumns, s.row.columnFills = make([]bool, maxColumnCount), make([]Colour, maxColumnCount)
 	}
 	first, _ := strconv.Atoi(string(getAttribute(attributes, "min"))) // An unreadable range is empty.
 	last, _ := strconv.Atoi(string(getAttribute(attributes, "max")))
 	first, last = max(first, 1), min(max(last, 0), maxColumnCount)
 	for column := first; column <= last; column++ {
-		s.row.HiddenColumns[column-1] = true
+		s.row.HiddenColumns[column-1] = s.row.HiddenColumns[column-1] || isHidden
+		s.row.columnFills[column-1] = fill
 	}
 	return s.book.consumeBudget(max(0, last-first))
 }
@@ -120,7 +124,7 @@ func (s *rowScanner) addRanges(ranges *[]Range, references []byte) error {
 func (s *rowScanner) startElement(name, attributes []byte) error {
 	switch string(name) {
 	case "col":
-		return s.hideColumns(attributes)
+		return s.readColumns(attributes)
 	case "mergeCell":
 		return s.addRanges(&s.ranges.merged, getAttribute(attributes, "ref"))
 	case "conditionalFormatting":
@@ -154,8 +158,8 @@ func (s *rowScanner) startElement(name, attributes []byte) error {
 		s.hasFormula = true
 	case "v", "is":
 		s.valueCount++
-	case "strike", "vertAlign":
-		s.effects.addElement(string(name), attributes)
+	case "strike", "vertAlign", "color":
+		s.effects.addElement(string(name), attributes, &s.book.styles.colours.theme)
 	}
 	return nil
 }
@@ -163,13 +167,17 @@ func (s *rowScanner) startElement(name, attributes []byte) error {
 func (s *rowScanner) endElement(name, text []byte) error {
 	switch string(name) {
 	case "c":
-		cell, gapSize := s.decodeCell(text), s.column-1-len(s.row.Cells)
-		if cell.Value == "" || gapSize < 0 {
+		cell, gapSize := s.effects.applyTo(s.decodeCell(text)), s.column-1-len(s.row.Cells)
+		colours := getOrZero(s.book.styles.colours.styles, s.styleIndex)
+		if cell.Value == "" && !colours.Fill.IsRed() || gapSize < 0 {
 			return nil
 		}
-		cell.IsStruck = cell.IsStruck || s.effects.isStruck || s.book.styles.isStruck(s.styleIndex)
-		cell.HasTextEffect = cell.HasTextEffect || s.effects.hasAny || cell.IsStruck
-		cell.Colours = getOrZero(s.book.styles.colours.styles, s.styleIndex)
+		cell.IsStruck = cell.IsStruck || s.book.styles.isStruck(s.styleIndex)
+		cell.HasTextEffect = cell.HasTextEffect || cell.IsStruck
+		if !colours.Font.IsRed() {
+			colours.Font = cmp.Or(cell.Colours.Font, colours.Font)
+		}
+		cell.Colours = colours
 		s.row.Cells = append(append(s.row.Cells, make([]Cell, gapSize)...), cell)
 		// Skipped columns and shared strings cost the caller time, and take no room in the XML.
 		return s.book.consumeBudget(gapSize + max(0, len(cell.Value)-len(text)))
@@ -217,7 +225,7 @@ func (s *rowScanner) decodeCell(text []byte) Cell {
 	if format.problem != "" {
 		return Cell{Kind: Invalid, Value: format.problem, display: s.book.formatSerial(string(text), format.problem)}
 	}
-	cell := decodeNumber(string(text))
+	cell := textEffects{isRed: format.isRed}.applyTo(decodeNumber(string(text)))
 	if cell.Label, cell.LabelLocale = format.label, format.labelLocale; cell.Kind == Invalid {
 		cell.display = string(text)
 	} else if !strings.ContainsAny(cell.Value, "-.") {
