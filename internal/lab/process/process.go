@@ -82,12 +82,16 @@ func (p *Process) Stop(timeout time.Duration) {
 	p.Kill()
 }
 
-// SetPaused sends SIGSTOP or SIGCONT. It does nothing to a process that has exited.
+// SetPaused sends SIGSTOP or SIGCONT. On Linux it returns once the process has stopped. It does nothing to a process
+// that has exited.
 func (p *Process) SetPaused(paused bool) error {
-	if err := signalPause(p.command.Process, paused); !errors.Is(err, os.ErrProcessDone) {
+	err := signalPause(p.command.Process, paused)
+	if errors.Is(err, os.ErrProcessDone) {
+		return nil
+	} else if err != nil || !paused {
 		return err
 	}
-	return nil
+	return waitUntilStopped(p.GetID())
 }
 
 // Usage is a process's resource use since it started.
