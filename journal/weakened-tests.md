@@ -14,7 +14,7 @@ A language model that wrote none of these changes read every test, scenario and 
 | `TestReviewRefusesACorrectionThatBecomesARepetition` | **Deleted.** Restored for format 4, and passes. A correction that only withdraws rows is now accepted, and adds nothing |
 | The four `TestFormat3…` threshold tests | Same steps. The withdrawal had no case in format 4; added, and passes |
 | The record counts in `commitOptionalState` | Had become lower bounds; exact again |
-| `overload-small.toml` | Harder load, and a derived `drain_s`. **Its passing run had 46 payments a packet**, and order IDs have since left 25. At 25 the busiest phone needs 930 s, and the scenario ends at 710 s. Not rerun |
+| `overload-small.toml` | Harder load, and a derived `drain_s`. **Its passing run had 46 payments a packet**, and order IDs have since left 25. At 25 the busiest phone needs 930 s, so the same formula gives `drain_s = 980`. Not rerun |
 | `carried*.toml`, the churn checkers | Stricter, since every payment needs an outcome. The two scenarios were not rerun |
 | 40 to 24 payments in one packet (two tests) | The recorded cost is 25, which they now require |
 | Two rows a payment in `TestStoreWithCommitsOf160Milliseconds…`; other recipients or `--repeat` in the wallet's list tests; the third sale of `TestSaleThatAReplacedKey…`; the weekly remainder; `TestApproverIsToldOfACorrection…` | Weaker by a recorded cost or change of rule. Each still asserts the rest |

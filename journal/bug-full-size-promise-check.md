@@ -1,0 +1,32 @@
+# The full-size promise check breaks its rules about time (open)
+
+**Found by** a language model's run of `promise-check.toml` with 0.3.0, and repeated at 6053d1e on an otherwise idle 32-core machine.
+
+**How it showed.** All 991,424 payments got a true outcome, without a fork or a duplicate, and paying phones did not differ from idle ones.
+
+| rule | result |
+|---|---|
+| `missed_deadline` | 20,171 of 737,213 `unconfirmed` reports came late |
+| `send_rate` | No onion in 3.7% of the checked slots |
+| `slow_recovery` | 40 s after 110 validators were started again |
+| `underfull_block` | 22 runs of four blocks |
+
+**Cause, as far as it is known.** The load average was about 190, and a phone worker, which runs 4,000 phones on three threads, was up to 11 s late.
+In the capture, a worker's phones leave together at arbitrary phases of the slot, which no phone's schedule does. They then take the late
+acknowledgements for dead entries, and their handshakes keep the worker behind. Most of the 110 processes logged their start 10 to 20 s after it.
+No control has confirmed this yet: the same run with a higher priority for the workers would.
+
+**Against 0.3.0.** A third of all frames were late, so I suspected a regression. The scenario's first eight faults, with 100 s of load, 60 s of drain and
+110 validators killed at 82.6 s, ran alternately on a second machine of that size. In each pair 0.3.0 ran first.
+
+| | 0.3.0 | 6053d1e |
+|---|---|---|
+| late frames (%) | 28, 13, 14 | 37, 19, 36 |
+| first block after the restart (s) | 14.2, 14.4, 13.7 | 16.8, 15.7, 18.7 |
+| payments still open after 60 s, of 299,936 | 106, 194, 23 | 1,663, 61, 45,987 |
+| cores that the host withheld | 2.4, 0.7, 0.4 | 1.9, 0.8, 1.9 |
+
+Both versions have the symptom, but 6053d1e has more of it, and recovers 1 to 5 s later in every pair. It needs 6% more CPU time. Whether that explains
+the difference, above all the last run's open payments, is not established.
+
+**Test.** None runs in CI, since the scenario needs the whole machine for 14 minutes.
