@@ -21,7 +21,7 @@ the replay of format 3; the six days, the sample and the special cases of correc
 | option | why not |
 |---|---|
 | Name the latest payout of each row | A household that was absent for a while needs an old name, which offline approvers cannot know |
-| A name covers every earlier payout | That is the second symptom. It applies only among payouts from before format 4, which stored no names |
+| A name covers every earlier payout | That is the second symptom. It applies only among payouts from before format 4 whose rows are deleted ([old payouts](bug-old-payout-order.md)) |
 | A correction's names cover others too | Last week's correction names this week, and last week's name would then cover a second copy of this week |
 | Compare accounts, whatever the amount | Every payout after the first would need the flag. It applies only if the two files have an equal row, since format 3 caught a closed payout's file with one amount changed |
 | One height per payout in place of one per corrected row | Any correction of last week would void this week's open proposal |
@@ -37,12 +37,14 @@ it adds is now accepted, since it gives no later approval a cover. The test of h
 
 **Open.** `TestKnownIssueRowsThatFormat3DeletedAreForgotten`: the state no longer has them, and a validator that started from a snapshot has no blocks to derive them from.
 
+`TestKnownIssueOfflineApprovalCoversARowThatItsNamedPayoutGainedLater`: covering a named payout only up to its first approval was tried. It passes this test, but then rejects
+an offline weekly file whenever a correction has added one of its households to last week, which is plain use. The two transactions are equal. A fix needs a new input: offline approvers would sign
+the salt of each named payout's latest approval, as for a correction's base.
+
 These have tests too. No fix was tried for them.
 
 | test | what a fix needs |
 |---|---|
 | `TestKnownIssueRowsBeyondTheKeptLimitAreForgotten` | Unbounded state, or rows on disk |
-| `TestKnownIssueNameOfAFormat3PayoutCoversAnUnrelatedEarlierOne` | The names that format 3 did not store. Without the rule, the first week after the upgrade would name every earlier week |
-| `TestKnownIssueOfflineApprovalCoversARowThatItsNamedPayoutGainedLater` | Offline approvers would sign the salt of each named payout's latest approval, as for a correction's base |
-| `TestKnownIssueOverstatedKnownBlockRepeatsAnIssue` | They would sign that block's hash, and the ledger would keep the hashes |
+| `TestKnownIssueOverstatedKnownBlockRepeatsAnIssue` | Its bytes equal those of approvers who saw that block, so no rule of execution can tell them apart. They would sign that block's hash, and the ledger would keep the hashes |
 | `TestKnownIssueOpenIssueOfFormat2ExecutesAfterAnEqualOne` | The amounts that records before format 3 lack, or the rejection of every issue proposed before it |

@@ -24,7 +24,7 @@ Each `bug-*.md` has the reasons. docs/performance.md has the alternating runs of
 - `payout report`, `office account`, `role list`, `export chain`, a `payout run` that pays nothing, and proposals about an existing payout wait for the next block or two. In a halt they wait five block intervals, at least 15 s.
 - `registrar renew` and a repeated `enrol` also wait for a block, and fail in a halt.
 - Validators keep 16 B per different paid row of the deleted payouts (at most 34 MB), 16 B per row that a correction adds or changes, and 8 B per row paid before a change of funding account.
-- One equal row needs `--repeats`, so programmes that share a row name each other's latest payout. An approval is signed again if a correction meanwhile gives a named payout one of its rows.
+- One equal row needs `--repeats`, so programmes that share a row name each other's latest payout. An approval is signed again if a correction meanwhile gives a named payout one of its rows. The first file after the upgrade also names an earlier payout that it repeats and that shares no row with the series that it names.
 - With an office clock over five minutes fast, those reads end as unknown. A run that pays a row needs no clock.
 
 ## Files

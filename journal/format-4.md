@@ -20,6 +20,8 @@ block of format 4 sets it. test/upgrade runs from all three releases, and throug
 | A correction with a new source refunds the earlier one, and its record says so | A worker who had funded a payout by mistake lost that money to the office |
 | A base that binds the source, which a new source needs; the source of paid rows; no refund to a revoked payer (outcome 31) | [Corrections](bug-office-corrections.md) |
 | One equal row repeats a payout. First byte 59 names several; a payout stores its names, the heights of corrected rows, and its paid rows once its pages are deleted | [Shared rows](bug-shared-rows.md) |
+| The order of payouts that are not funded, and the inferred names of those from before format 4 | [Old payouts](bug-old-payout-order.md) |
+| A later row at another amount is covered if a named payout pays its account | [Week before last](bug-week-before-last.md) |
 | The salt of a payout's latest approval, which an offline correction signs in first byte 59; the heights of restored roles (outcome 32) | [Delayed instructions](bug-delayed-instructions.md) |
 | Outcome 28 | [Already paid](bug-already-paid-amount.md) |
 | A mix key announcement also signs the mix key of its roster entry | A replayed one restored a replaced key |

@@ -162,6 +162,19 @@ func (o OutcomeSummary) LimitSize() OutcomeSummary {
 	return append([]byte{digestMarker}, digest[:]...)
 }
 
+// HasConfirmedRow reports whether any outcome is OutcomeConfirmed. o must be a result of SummarizeOutcomes.
+func (o OutcomeSummary) HasConfirmedRow() bool {
+	for reader := wire.NewReader(o); reader.Len() > 0 && reader.Err() == nil; {
+		switch Outcome(reader.Uvarint() % (1 << outcomeBits)) {
+		case OutcomeConfirmed:
+			return true
+		case outcomeEscape:
+			reader.Uint8()
+		}
+	}
+	return len(o) == 0
+}
+
 // Expand returns one outcome per row. It fails for a transaction of more than
 // 320 rows whose summary was replaced by a hash; DecodeBlock has those outcomes.
 func (o OutcomeSummary) Expand(rowCount int) ([]Outcome, error) {

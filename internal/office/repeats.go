@@ -157,11 +157,19 @@ func (o *Office) describeRepeats(ctx context.Context, repeats []system.Repeat, a
 			label = fmt.Sprintf("%q, approved on %s", record.Name, formatSlot(o.Client.Genesis, record.ApprovalSlot))
 		}
 		_, paidCount, payableCount := record.CountEqualRows(added)
-		notes = append(notes, fmt.Sprintf("the payout %s, has paid %d of these %d rows%s, and can pay %d more",
-			label, paidCount, added.ApprovedCount, o.formatLastPayment(record), payableCount))
+		notes = append(notes, fmt.Sprintf("the payout %s, has paid %d of these %d rows%s, and can pay %d more%s",
+			label, paidCount, added.ApprovedCount, o.formatLastPayment(record), payableCount, formatUncoveredRows(repeat)))
 	}
 	if omittedCount := len(repeats) - len(notes); omittedCount > 0 {
 		notes = append(notes, fmt.Sprintf("%d further payouts share at most %d rows each with this one", omittedCount, repeats[len(notes)].LatestRowCount))
 	}
 	return notes, nil
+}
+
+// formatUncoveredRows names the accounts for which repeat rejects an approval, if there are any.
+func formatUncoveredRows(repeat system.Repeat) string {
+	if len(repeat.UncoveredRecipients) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("; --repeats does not cover %d rows, starting with the accounts %s", repeat.UncoveredRowCount, formatFirstAccounts(repeat.UncoveredRecipients))
 }

@@ -25,6 +25,7 @@ func TestFileThatSharesOneRowWithAPayoutNeedsItsName(t *testing.T) {
 		network, run := startPayout(t, buildList(2, 3))
 		office, action := connectOffice(network, "approver-1"), NewPayoutAction("final", []uint32{0}, buildList(4, 3))
 		requireRepeatRefusal(t, office, action, "has paid 0 of these 3 rows, and can pay 1 more")
+		requireRepeatRefusal(t, office, action, "does not cover 1 rows, starting with the accounts "+ledger.FormatAccount(4)+"\n")
 		_, err := office.RunPayout(t.Context(), run)
 		requireNoError(t, err)
 		const paid = "has paid 1 of these 3 rows"

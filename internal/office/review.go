@@ -215,10 +215,14 @@ func listUnknownAccounts(action Action, record api.Payout) []string {
 	if len(accounts) == 0 {
 		return nil
 	}
+	return []string{fmt.Sprintf("%d of the accounts do not exist in %v: %s", len(accounts), record.Block, formatFirstAccounts(accounts))}
+}
+
+// formatFirstAccounts lists at most maxListedRows of accounts.
+func formatFirstAccounts(accounts []uint32) string {
 	var names []string
 	for _, account := range accounts[:min(len(accounts), maxListedRows)] {
 		names = append(names, ledger.FormatAccount(account))
 	}
-	list := strings.Join(names, ", ")
-	return []string{fmt.Sprintf("%d of the accounts do not exist in %v: %s", len(accounts), record.Block, list)}
+	return strings.Join(names, ", ")
 }

@@ -102,6 +102,62 @@ func TestPayoutOfFormat3CoversTheEarlierOnes(t *testing.T) {
 		approvalStep{"third", "second", rows, true}, approvalStep{"fourth", "third", rows, true})
 }
 
+func TestNameOfAFormat3PayoutCoversNoUnrelatedEarlierOne(t *testing.T) {
+	f, rows := newFormatFixture(t, chain.Format3, 3, 100), buildRows(1, 5, 2, 5)
+	f.requireSteps(false, approvalStep{"north", "", rows[:1], true}, approvalStep{"south", "", rows[1:], true})
+	f.setParent(1000, chain.Protocol{})
+	f.requireSteps(false, approvalStep{"next", "south", rows, false})
+	requireNoError(t, f.findDoublePayment("north", "next", 1, 5))
+	f.requireSteps(false, approvalStep{"south", "north", rows, true}, approvalStep{"next", "south", rows, false}, approvalStep{"next", "south,north", rows, true})
+}
+
+// The first and the last week share no row, and another programme lies between the weeks.
+func TestNameOfAFormat3PayoutCoversItsWholeSeries(t *testing.T) {
+	f := newFormatFixture(t, chain.Format3, 9, 1000)
+	f.requireSteps(false,
+		approvalStep{"first", "", buildRows(1, 5, 2, 5), true}, approvalStep{"second", "", buildRows(2, 5, 3, 5), true},
+		approvalStep{"other", "", buildRows(1, 7), true}, approvalStep{"third", "", buildRows(3, 5, 4, 5), true})
+	f.setParent(1000, chain.Protocol{})
+	f.requireSteps(true, approvalStep{"fourth", "third", buildRows(1, 5, 4, 5), true}, approvalStep{"fifth", "fourth", buildRows(1, 5, 2, 5), true})
+}
+
+func TestCorrectionDoesNotMakeAFormat1PayoutTheLatest(t *testing.T) {
+	f, rows := newFormatFixture(t, chain.Format1, 3, 100), buildRows(1, 5)
+	f.commitBlock(f.signOldApproval(ledger.KindApprovePayout, "first", rows))
+	f.setParent(500, chain.Protocol{Format: chain.Format2})
+	f.commitBlock()
+	f.setParent(600, chain.Protocol{Format: chain.Format3})
+	f.requireSteps(false, approvalStep{"second", "first", rows, true})
+	f.setParent(1000, chain.Protocol{})
+	f.requireSteps(false,
+		approvalStep{"first", "", buildRows(1, 5, 2, 4), true}, approvalStep{"copy", "first", rows, false}, approvalStep{"third", "second", rows, true})
+}
+
+func TestRejectedApprovalDoesNotMakeAFormat2PayoutEarlier(t *testing.T) {
+	for format, coveringName := range map[chain.Format]string{chain.Format3: "first", chain.Format4: "second"} {
+		f, rows := newFormatFixture(t, chain.Format2, 3, 100), buildRows(1, 5)
+		f.requireOutcomes(f.signOldApproval(ledger.KindApprovePayout, "second", buildRows(9, 5)), ledger.OutcomeUnknownAccount)
+		for _, name := range []string{"first", "second"} {
+			f.requireOutcomes(f.signOldApproval(ledger.KindApprovePayout, name, rows), ledger.OutcomeConfirmed)
+		}
+		f.setParent(1000, chain.Protocol{Format: format}) // Format 3 replays its blocks with the wrong order.
+		for _, name := range slices.DeleteFunc([]string{"first", "second"}, func(name string) bool { return name == coveringName }) {
+			f.requireSteps(false, approvalStep{"third", name, rows, false})
+		}
+		f.requireSteps(false, approvalStep{"third", coveringName, rows, true})
+	}
+}
+
+func TestOfflineWeekIsApprovedAfterACorrectionOfTheWeekBeforeLast(t *testing.T) {
+	f, week := newFixture(t, 4, 1000), buildRows(1, 5, 2, 5)
+	f.requireSteps(true,
+		approvalStep{"first", "", week, true}, approvalStep{"second", "first", week, true},
+		approvalStep{"first", "second", buildRows(1, 7, 2, 5, 3, 7), true},
+		approvalStep{"third", "second", buildRows(1, 7, 2, 5), false},
+		approvalStep{"third", "second", buildRows(1, 5, 2, 5, 3, 5), false},
+		approvalStep{"third", "second", week, true})
+}
+
 func TestApprovalMustCoverAnUnfundedPayoutWithOneEqualRow(t *testing.T) {
 	for format, kind := range map[chain.Format]ledger.Kind{chain.Format1: ledger.KindApprovePayout, chain.Format2: ledger.KindRevisePayout} {
 		f, south := newFormatFixture(t, format, 4, 100), buildRows(2, 5, 3, 5)

@@ -177,6 +177,9 @@ func (p *Payout) listRowHeights(rows *Payout, height uint64) (heights []rowHeigh
 	return heights
 }
 
+// maxListedRecipients bounds Repeat.UncoveredRecipients.
+const maxListedRecipients = 20
+
 // Repeat describes a payout that an approval repeats.
 type Repeat struct {
 	ID   ledger.PayoutID `json:"id"`
@@ -186,6 +189,9 @@ type Repeat struct {
 	IsCovered      bool `json:"covered"`
 	// NeedsName marks the payouts whose names, added to the approval's, would cover all the others.
 	NeedsName bool `json:"needs_name"`
+	// UncoveredRecipients holds the first accounts of the UncoveredRowCount repeated rows that are not covered.
+	UncoveredRecipients []uint32 `json:"uncovered_accounts,omitempty"`
+	UncoveredRowCount   int      `json:"uncovered_rows,omitempty"`
 }
 
 // Acknowledgement is what the approvers of a payout sign about other payouts.
@@ -207,14 +213,13 @@ func (s *State) FindRepeats(id ledger.PayoutID, rows *Payout, signed Acknowledge
 // latest payout that is not covered, and counts no rows.
 func (s *State) findRepeats(ownID ledger.PayoutID, rows *Payout, signed Acknowledgement, log []Record, includesCovered bool) (repeats []Repeat) {
 	present, covered := cmp.Or(s.Payouts[ownID], new(Payout)), s.newCoverage(log)
-	completed := &coverage{covered.payouts, covered.numbers, make(map[ledger.PayoutID]uint64)}
+	completed := &coverage{payouts: covered.payouts, numbers: covered.numbers, heights: make(map[ledger.PayoutID]uint64)}
 	for _, id := range signed.Repeats {
 		if id != ownID {
 			covered.addNamed(id, signed.KnownHeight)
 		}
 	}
-	ids := slices.DeleteFunc(sortPayoutIDs(s.Payouts), func(id ledger.PayoutID) bool { return id == ownID || !s.Payouts[id].IsApproved() })
-	slices.SortStableFunc(ids, func(a, b ledger.PayoutID) int { return cmp.Compare(covered.numbers[b], covered.numbers[a]) })
+	ids := slices.DeleteFunc(covered.listLatestFirst(), func(id ledger.PayoutID) bool { return id == ownID })
 	var isCounted []bool
 	if includesCovered {
 		isCounted = make([]bool, ledger.MaxAccounts)
@@ -228,13 +233,16 @@ func (s *State) findRepeats(ownID ledger.PayoutID, rows *Payout, signed Acknowle
 		if len(recipients) == 0 && (present.IsApproved() || !other.hasSimilarName(rows.Name)) {
 			continue
 		}
-		repeat := Repeat{ID: id, Name: other.Name, IsCovered: covered.coversRows(id, recipients)}
+		uncovered, isCovered := covered.listUncovered(id, recipients, rows)
+		repeat := Repeat{ID: id, Name: other.Name, IsCovered: isCovered, UncoveredRowCount: len(uncovered)}
+		repeat.UncoveredRecipients = slices.Clone(uncovered[:min(len(uncovered), maxListedRecipients)])
 		if !includesCovered && repeat.IsCovered {
 			continue
 		} else if !includesCovered {
 			return []Repeat{repeat}
 		}
-		if repeat.NeedsName = !repeat.IsCovered && !completed.coversRows(id, recipients); repeat.NeedsName {
+		_, isCompleted := completed.listUncovered(id, recipients, rows)
+		if repeat.NeedsName = !isCovered && !isCompleted; repeat.NeedsName {
 			completed.addNamed(id, signed.KnownHeight)
 		}
 		for _, recipient := range recipients {

@@ -43,6 +43,15 @@ func (s *State) becomesRepetition(payout, rows *Payout, repeatedIDs []ledger.Pay
 	return false
 }
 
+// getFormat3ApprovalNumber is getApprovalNumber, but also counts a rejected approval and a correction.
+func (s *State) getFormat3ApprovalNumber(id ledger.PayoutID, log []Record) uint64 {
+	if payout := s.Payouts[id]; payout.IsFunded() {
+		return payout.ApprovalNumber
+	}
+	isApproval := func(record Record) bool { return record.Payout == id && record.Kind.IsPayoutApproval() }
+	return uint64(slices.IndexFunc(log, isApproval) + 1)
+}
+
 // hasFormat3Repeat reports whether contents, which gives its payout rows, starts to repeat payouts without naming the
 // latest of them, or is a correction that makes the whole payout a repetition.
 func (s *State) hasFormat3Repeat(contents *ledger.UnsignedTransaction, rows *Payout, log []Record) bool {
@@ -54,13 +63,13 @@ func (s *State) hasFormat3Repeat(contents *ledger.UnsignedTransaction, rows *Pay
 	var latestNumber uint64
 	for id, other := range s.Payouts {
 		if other.isRepeatedInFormat3(added) && !other.isRepeatedInFormat3(current) {
-			repeatedIDs, latestNumber = append(repeatedIDs, id), max(latestNumber, s.getApprovalNumber(id, log))
+			repeatedIDs, latestNumber = append(repeatedIDs, id), max(latestNumber, s.getFormat3ApprovalNumber(id, log))
 		}
 	}
 	if payout.IsApproved() && s.becomesRepetition(payout, rows, repeatedIDs) {
 		return true
 	}
 	return len(repeatedIDs) > 0 && !slices.ContainsFunc(contents.Revision.Repeats, func(id ledger.PayoutID) bool {
-		return slices.Contains(repeatedIDs, id) && s.getApprovalNumber(id, log) == latestNumber
+		return slices.Contains(repeatedIDs, id) && s.getFormat3ApprovalNumber(id, log) == latestNumber
 	})
 }

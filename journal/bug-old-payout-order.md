@@ -1,0 +1,28 @@
+# The name of an old payout covered too much
+
+**Found by** language-model testers. After a correction of a payout of 0.1.0, its name covered a later week of 0.3.0, whose copy was then paid, and the true next week was refused.
+Also, any name from before format 4 covered every earlier payout of any programme.
+
+**Cause.** A payout that is not funded took its age from its first record of any approval. Format 1 leaves none that names it, so that was the correction, even a rejected one.
+A rejected first approval made a payout of 0.2.0 too old. And those formats stored no names.
+
+**Fix.** Only a record that can be a first approval counts: kind 22 or 24, with a confirmed row. Format 3's replay keeps its own function. An old name covers an earlier old payout only if
+that shares a row with it, or with the last one so found, which is what would have made format 4 require the name.
+
+| option | why not |
+|---|---|
+| Compare all pairs of old payouts | Quadratic time in every block with an approval |
+| Cover nothing where rows are deleted | A weekly file would have to name each deleted week that keeps one of its rows |
+| Treat every payout that is not funded as of unknown age | No name of 0.2.0 would cover the weeks before it |
+
+**Cost.** Up to two comparisons of rows with each old payout, for each old name that an approval reaches (not measured). A file that repeats an old payout outside the named series needs its name.
+
+**Tests.** `TestCorrectionDoesNotMakeAFormat1PayoutTheLatest`, `TestRejectedApprovalDoesNotMakeAFormat2PayoutEarlier`, `TestNameOfAFormat3PayoutCoversNoUnrelatedEarlierOne`
+(the former expected failure) and `TestNameOfAFormat3PayoutCoversItsWholeSeries`.
+
+**Open.** The state lacks the evidence for both, and a validator that started from a snapshot has no blocks to derive it from.
+
+| test | what is missing |
+|---|---|
+| `TestKnownIssueNameOfADeletedFormat3PayoutCoversAnUnrelatedEarlierOne` | The deleted rows |
+| `TestKnownIssueOrderOfFormat1PayoutsIsUnknown` | Records of format 1 name no payout, and one of format 2 is the same for a correction, a first approval, and the start of one that was never completed |
