@@ -95,7 +95,7 @@ func (c *payoutApproveCommand) Run(ctx context.Context) error {
 		if errors.Is(err, fs.ErrNotExist) {
 			proposal, err = c.createProposal(ctx, action)
 		} else if err == nil {
-			err = c.compareProposal(proposal, action)
+			err = c.compareProposal(ctx, proposal, action)
 		}
 		if err != nil {
 			return err
@@ -122,7 +122,13 @@ func (c *payoutApproveCommand) createProposal(ctx context.Context, action office
 }
 
 // compareProposal refuses proposal unless the second approver's command would have proposed the same.
-func (c *payoutApproveCommand) compareProposal(proposal *office.Proposal, action office.Action) error {
+func (c *payoutApproveCommand) compareProposal(ctx context.Context, proposal *office.Proposal, action office.Action) error {
+	// An online first approver signs the ledger's rows, which include the paid rows that the file of --replaces lacks.
+	if c.session != nil && action.Replaces != nil && proposal.Replaces != nil && !action.Replaces.Equal(proposal.Replaces) {
+		if err := c.session.PrepareCorrection(ctx, &action, true); err != nil {
+			return err
+		}
+	}
 	switch replaced := proposal.Replaces; {
 	case proposal.Kind != ledger.KindFundPayout:
 		action.Account = proposal.Account // Earlier kinds have no source.

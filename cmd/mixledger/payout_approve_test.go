@@ -1,14 +1,19 @@
 package main
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"os"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/office"
 	"github.com/bilvana/mixledger/internal/office/api/apitest"
+	"github.com/bilvana/mixledger/internal/office/payout"
 	"github.com/bilvana/mixledger/internal/storage/keyfile"
 )
 
@@ -48,6 +53,40 @@ func TestSecondApproverIsRefusedIfTheirCommandDiffers(t *testing.T) {
 			t.Errorf("%q after %q: error is %v, expected %q", step.secondFlags, step.firstFlags, err, step.expectedError)
 		}
 	}
+}
+
+// The replaced proposal lacks a row that was paid before it executed, and that the ledger therefore keeps.
+func TestSecondOnlineApproverMayRepeatTheFirstOnesReplacesFlag(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, id := apitest.Start(t, 4), payout.DeriveID("week")
+		execute := func(contents ledger.UnsignedTransaction, keys ...ed25519.PrivateKey) {
+			transaction, err := contents.Sign(network.Genesis.ID(), keys...)
+			if err := errors.Join(err, network.Submit(t.Context(), [][]byte{transaction})); err != nil {
+				t.Fatal(err)
+			}
+			network.AdvanceBlocks(1)
+		}
+		rows := []ledger.Output{{Recipient: 1, Amount: 5}, {Recipient: 2, Amount: 5}}
+		execute(ledger.UnsignedTransaction{Kind: ledger.KindApprovePayout, Payout: id, Payers: []uint32{0}, Outputs: rows},
+			apitest.DeriveKey("approver-1"), apitest.DeriveKey("approver-2"))
+		execute(ledger.UnsignedTransaction{Kind: ledger.KindPayout, Payout: id, Outputs: rows[:1]}, apitest.DeriveKey(0))
+
+		command := payoutApproveCommand{Correct: true}
+		command.genesis, command.now, command.session = network.Genesis, time.Now(), &office.Office{Client: network.Connect("approver-1")}
+		action := office.Action{Kind: ledger.KindFundPayout, PayoutName: "week", Payers: []uint32{0}, Outputs: append(rows, ledger.Output{Recipient: 3, Amount: 5})}
+		action.Replaces = &office.ReplacedApproval{Payers: action.Payers, Outputs: rows[1:]}
+		proposal, err := command.createProposal(t.Context(), action)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := command.compareProposal(t.Context(), proposal, action); err != nil {
+			t.Errorf("the same command is refused: %v", err)
+		}
+		action.Replaces = &office.ReplacedApproval{Payers: action.Payers, Outputs: rows[:1]}
+		if command.compareProposal(t.Context(), proposal, action) == nil {
+			t.Error("--replaces with another unpaid row is accepted")
+		}
+	})
 }
 
 func TestOnlineApproverCannotKnowAFutureBlock(t *testing.T) {

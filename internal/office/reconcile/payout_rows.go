@@ -155,6 +155,9 @@ func (a *Archive) BuildPayoutReport(name string, list *payout.List, lastHeight u
 		row, event := record.GetRow(output.Recipient), replay.latest[output.Recipient]
 		switch wasUnknown := event.outcome.Height == 0; {
 		case event.output == output && (row.Amount == output.Amount && !wasUnknown && row.Reversed == (event.outcome.Status == payout.StatusReversed) || row.Amount == 0 && wasUnknown):
+			if event.outcome.Status == payout.StatusRejected && unpaid.Status == payout.StatusUnpaid {
+				event.outcome.Status = payout.StatusUnpaid // StatusRejected would mean that it can still be paid.
+			}
 			return event.outcome
 		case row.Amount == output.Amount:
 			return unpaid

@@ -81,6 +81,18 @@ func TestReports(t *testing.T) {
 	})
 }
 
+func TestRejectedRowOfAClosedPayoutIsUnpaid(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, path, _ := buildChain(t)
+		executeBlock(t, network, ledger.UnsignedTransaction{Kind: ledger.KindClosePayout, Payout: payout.DeriveID("week")}, "approver-1", "approver-2")
+		exportChain(t, network, path)
+		for lastHeight, status := range map[uint64]string{6: "rejected", 7: "unpaid"} {
+			text, _ := writeReports(t, network.Genesis, path, Bounds{LastHeight: lastHeight}, sampleList)
+			requireOnce(t, text, "\n3,#2,2.00,,"+status+","+ledger.OutcomeRecipientFrozen.String())
+		}
+	})
+}
+
 func TestDatesSelectBlocks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, path, _ := buildChain(t)
