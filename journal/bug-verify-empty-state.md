@@ -8,3 +8,6 @@
 is no error: a new or wiped validator has such files too.
 
 **Test.** `TestVerifyFilesReportsALostHalfOfAStateFile`.
+
+**Both halves lost** still passed (read by another language-model tester). The command now requires one of them, so it also fails for a wiped validator until that
+has saved a signing state. `TestVerifyStateExistsRequiresASavedValue`.

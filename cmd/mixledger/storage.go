@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"github.com/bilvana/mixledger/internal/consensus/signer"
 	"github.com/bilvana/mixledger/internal/node"
 	"github.com/bilvana/mixledger/internal/storage/history"
 	"github.com/bilvana/mixledger/internal/storage/store"
@@ -27,7 +28,7 @@ func (c *storageVerifyCommand) Run(ctx context.Context) error {
 	}
 	err = store.VerifySegments(ctx, fs, func(report store.SegmentReport) { fmt.Fprintln(standardOutput, report) })
 	printLine := func(line string) { fmt.Fprintln(standardOutput, line) }
-	err = errors.Join(err, store.VerifyFiles(fs, printLine))
+	err = errors.Join(err, store.VerifyFiles(fs, printLine), store.VerifyStateExists(fs, signer.FileName))
 	if shareFS, openError := vfs.OpenOS(filepath.Join(c.Directory, node.HistoryDirectory)); openError == nil {
 		err = errors.Join(err, history.VerifyShare(ctx, shareFS, printLine))
 	}

@@ -59,6 +59,16 @@ func VerifyFiles(fs vfs.FS, report func(line string)) error {
 	return nil
 }
 
+// VerifyStateExists returns an error that matches ErrCorrupt if both files of the StateFile name are missing or empty.
+func VerifyStateExists(fs vfs.FS, name string) error {
+	for _, suffix := range [...]string{".0", ".1"} {
+		if data, _ := vfs.ReadFile(fs, name+suffix); len(data) > 0 {
+			return nil
+		}
+	}
+	return fmt.Errorf("%s.0 and %s.1 are missing, empty or unreadable: %w", name, name, ErrCorrupt)
+}
+
 // verifyStateCopies also requires the other file of the StateFile, once both have been written.
 func verifyStateCopies(fs vfs.FS, name string) error {
 	data, err := vfs.ReadFile(fs, name)

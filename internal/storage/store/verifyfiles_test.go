@@ -41,3 +41,12 @@ func TestVerifyFilesReportsALostHalfOfAStateFile(t *testing.T) {
 		requireErrorIs(t, VerifyFiles(removed, func(string) {}), ErrCorrupt)
 	}
 }
+
+func TestVerifyStateExistsRequiresASavedValue(t *testing.T) {
+	memory := vfs.NewMemory()
+	requireErrorIs(t, VerifyStateExists(memory, "signing"), ErrCorrupt)
+	state, err := OpenStateFile(memory, "signing")
+	requireNoError(t, err)
+	requireErrorIs(t, VerifyStateExists(memory, "signing"), ErrCorrupt)
+	requireNoError(t, errors.Join(state.Save([]byte{1}), VerifyStateExists(memory, "signing")))
+}
