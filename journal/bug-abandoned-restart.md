@@ -17,3 +17,7 @@ heights, so the safety argument is unchanged. `TestOldApprovalsDoNotReleaseLostD
 no wiped validator is released before the second restart block.
 
 **Tests.** `TestChainResumesAfterAnAbandonedRestart`, `TestLateQuorumsDoNotDelayARestartWithoutBound`, `TestInterruptedRecoveryNeedsNoSecondApproval`.
+
+**With a member missing,** a stale quarter was too little to be followed, and the remaining half was no quorum (a language-model tester, on real processes). The others
+now also follow claimants without whom they reach no quorum. The guide again says what to do if the chain halts all the same.
+`TestInterruptedRecoveryResumesWithAMissingMember`.

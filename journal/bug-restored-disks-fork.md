@@ -83,3 +83,7 @@ restores the modification time, so such a signing file was modified before it wa
 directory as a copy would make `--disk-is-current` routine in each upgrade, so that case stays open
 (`TestKnownIssueCopyOfAnEarlierReleaseWithNewTimesIsNotDetected`). The same tester restored backups into new directories and ran the guide's
 `chown -R`; the recorded `keys/unused` now exposes that (`TestBackupInANewDirectoryIsACopy`).
+
+**Open: a backup of 0.3.0 that is restored in place.** A language-model tester used `rsync -a --inplace --delete`, which removes the origin files and keeps the birth
+times. The contents and the birth and modification times are then those of a directory before its upgrade. Only the change time differs, which `chown` also sets on an
+original. No fix was tried. `TestKnownIssueBackupOfAnEarlierReleaseThatIsRestoredInPlaceIsNotDetected`.

@@ -14,3 +14,9 @@
 
 **Tests.** `TestRemovedValidatorLearnsOfItsRemovalAndWaitsForTheHandover`, `TestSafeToStopUsesThePeersLinksAndPorts`,
 `TestEntryBehindAClosedPortWarnsAndLeavesTheDirectory`, `TestStatusOfAValidatorWithOtherKeysIsRefused`, and the equivocation test in `replica/voting_test.go`.
+
+**A wiped member that joined after genesis** was "not a member" until it had replayed its admission (read by a language-model tester). It is now not safe to stop once it
+knows a roster that holds it. `TestMemberThatHasNotReachedItsAdmissionIsNotSafeToStop`.
+
+**Open.** The handover checks the transition, and not its block. A lookup reply, which is all that a removed validator gets, has no height, so a fix needs a new
+message. None was tried. `TestKnownIssueRemovedValidatorMayStopBeforeItsSuccessorsHoldTheBlock`.

@@ -30,3 +30,11 @@ func TestSafeToStopUsesThePeersLinksAndPorts(t *testing.T) {
 		}
 	}
 }
+
+func TestMemberThatHasNotReachedItsAdmissionIsNotSafeToStop(t *testing.T) {
+	for _, isMember := range []bool{false, true} {
+		if status := (Status{LatestRosterEpoch: 1, isInLatestRoster: isMember}); status.MayStop() == isMember {
+			t.Errorf("with isInLatestRoster %v, MayStop is %v", isMember, status.MayStop())
+		}
+	}
+}

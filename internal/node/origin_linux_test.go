@@ -176,6 +176,24 @@ func TestKnownIssueCopyOfAnEarlierReleaseWithNewTimesIsNotDetected(t *testing.T)
 	knownissue.ExpectFailure(t, violation)
 }
 
+// The restore deletes the origin files, and keeps the inode and the birth time of the signing file.
+func TestKnownIssueBackupOfAnEarlierReleaseThatIsRestoredInPlaceIsNotDetected(t *testing.T) {
+	directory := createEarlierDirectory(t)
+	path := filepath.Join(directory, "data/signing.1")
+	info, statErr := os.Stat(path)
+	backup, readErr := os.ReadFile(path)
+	requireFixtureStep(t, "back up", errors.Join(statErr, readErr))
+	time.Sleep(clockTick)
+	requireFixtureStep(t, "upgrade", errors.Join(RecordOrigin(directory), os.WriteFile(path, []byte("later"), 0o600)))
+	requireFixtureStep(t, "restore", errors.Join(os.WriteFile(path, backup, 0o600), os.Chtimes(path, info.ModTime(), info.ModTime()),
+		os.RemoveAll(filepath.Join(directory, originFile)), os.RemoveAll(filepath.Join(directory, originMarkerFile))))
+	var violation error
+	if !DetectCopy(directory) {
+		violation = errors.New("the restored directory counts as the original")
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
 func TestBackupInANewDirectoryIsACopy(t *testing.T) {
 	backup, directory := createEarlierDirectory(t), initTestDirectory(t)
 	restoreFile(t, directory, backup, "keys/identity.json")

@@ -16,8 +16,7 @@ import (
 // removed validator erases its vote key, and no roster change admits that key again. The link key stays, and serves lookups.
 
 const (
-	// erasureDelay runs from the completed handover. It lets the validator fetch every later transition, since an
-	// earlier release may have readmitted the key.
+	// erasureDelay runs from the completed handover. It lets the validator fetch every later transition.
 	erasureDelay         = 2 * time.Minute
 	erasureCheckInterval = 10 * time.Second
 )
@@ -75,6 +74,14 @@ func (n *Node) checkRetiredKeys(roster *chain.Roster, change chain.RosterChange)
 	return nil
 }
 
+// isRemovalFinal reports whether the validator's own blocks have retired its key, and no roster can admit it again. A
+// transition above the last block may be of another chain. An earlier release may have readmitted the key in a roster
+// after latest, unless that has the current format.
+func (n *Node) isRemovalFinal(latest *chain.Roster) bool {
+	key := n.signer.publicKey
+	return latest.Format == chain.CurrentFormat && n.isRetired(n.chainState.Load().Directory.Roster, key) && n.isRetired(latest, key)
+}
+
 // eraseRetiredKey erases the vote key once the validator has been removed and safe to stop for erasureDelay.
 func (n *Node) eraseRetiredKey(ctx context.Context) error {
 	for previousEpoch, retiredAt := uint32(0), time.Now(); ; {
@@ -89,7 +96,7 @@ func (n *Node) eraseRetiredKey(ctx context.Context) error {
 				return fmt.Errorf("roster epoch %d holds this validator's vote key, which was erased after its removal; "+
 					"replace the member with the descriptor of a new directory", latest.Epoch)
 			}
-		} else if isPending, _ := n.checkHandover(); isPending || latest.Epoch != previousEpoch || !n.isRetired(latest, n.signer.publicKey) {
+		} else if isPending, _ := n.checkHandover(); isPending || latest.Epoch != previousEpoch || !n.isRemovalFinal(latest) {
 			previousEpoch, retiredAt = latest.Epoch, time.Now()
 		} else if time.Since(retiredAt) >= erasureDelay {
 			if err := eraseVoteSeed(n.directory, erasedKey{n.signer.publicKey, latest.Epoch}); err != nil {

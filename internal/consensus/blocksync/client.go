@@ -49,6 +49,9 @@ type Client struct {
 	// unsearchedEpoch is the lowest roster epoch whose transition has not been sought in the block log.
 	unsearchedEpoch uint32
 
+	// abandonedTransition is the header of the first transition that AbandonLaterTransitions has deleted.
+	abandonedTransition chain.Header
+
 	downloads []*download // most urgent first
 	fallback  fallback
 	ancestry  ancestryCheck

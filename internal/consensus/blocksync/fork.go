@@ -172,11 +172,15 @@ func (c *Client) checkTransition(header chain.Header) error {
 	return nil
 }
 
-// CompareTransition returns an ErrFork if transition is certified, and differs from the stored one of its epoch.
+// CompareTransition returns an ErrFork if transition is certified, and differs from the stored one of its epoch. One
+// that may be of a chain which the operator has abandoned is ignored.
 func (c *Client) CompareTransition(transition chain.Transition) error {
 	rosters, epoch := c.config.Rosters, transition.Change.Epoch
 	// From format 2 on, the roster's hash covers the height of the change. Before, a later block's proof is valid too.
 	if epoch >= rosters.GetEpoch() || rosters.transitions[epoch].Proof.Header.RosterHash == transition.Proof.Header.RosterHash {
+		return nil
+	}
+	if c.host.HasAbandonedOtherChains() && rosters.transitions[epoch].Proof.Header.Height <= c.roster.RestartHeight {
 		return nil
 	}
 	roster, err := rosters.GetRoster(epoch)
@@ -187,4 +191,40 @@ func (c *Client) CompareTransition(transition chain.Transition) error {
 		return NewForkError(transition.Proof.Header, rosters.transitions[epoch].Proof.Header.Height)
 	}
 	return nil
+}
+
+// AbandonLaterTransitions deletes the transitions above the last block, and refuses them for the life of the process,
+// since peers may still hold them. Call UpdateLinks afterwards.
+func (c *Client) AbandonLaterTransitions() error {
+	rosters := c.config.Rosters
+	if c.roster.Epoch >= rosters.GetEpoch() {
+		return nil
+	}
+	c.abandonedTransition = rosters.transitions[c.roster.Epoch].Proof.Header
+	return rosters.deleteTransitions(c.roster.Epoch)
+}
+
+// The keys and stakes of an abandoned chain are usually those of the chosen one, so its certificates verify. Its headers
+// name other rosters than the restart has produced. They are false data, since any member can keep and serve them.
+
+// isAbandonedHeader reports whether header names a roster that has ended by its height, after the operator has
+// abandoned the other chains.
+func (c *Client) isAbandonedHeader(header chain.Header) bool {
+	return c.host.HasAbandonedOtherChains() && c.config.Rosters.checkEpoch(header) != nil
+}
+
+// isAbandonedNextBlock reports whether block neither names the current roster nor changes it, after the operator has
+// abandoned the other chains.
+func (c *Client) isAbandonedNextBlock(block *Block) bool {
+	if !c.host.HasAbandonedOtherChains() {
+		return false
+	}
+	roster := c.roster
+	if change := block.Actions.Change; change != nil {
+		var err error
+		if roster, err = roster.ApplyTransition(chain.Transition{Proof: block.Proof, Change: change.Change}); err != nil {
+			return true
+		}
+	}
+	return block.Proof.Header.RosterHash != roster.Hash()
 }

@@ -54,7 +54,7 @@ func (c *Client) consumeDownload(d *download) error {
 func (c *Client) isSnapshotCertified(proof chain.BlockProof) bool {
 	scheme, chainID := c.config.Scheme, c.config.ChainID
 	roster, err := c.config.Rosters.FindSigningRoster(proof.Header)
-	return err == nil && proof.Verify(scheme, chainID, roster) == nil &&
+	return err == nil && !c.isAbandonedHeader(proof.Header) && proof.Verify(scheme, chainID, roster) == nil &&
 		c.config.Rosters.VerifyHeader(scheme, chainID, proof) == nil
 }
 
@@ -69,7 +69,7 @@ func (c *Client) AddTransition(transition chain.Transition) (isAdded bool, err e
 
 func (c *Client) installTransition(proof chain.BlockProof, content []byte) error {
 	change, err := wire.Decode(content, chain.ReadRosterChange)
-	if err != nil {
+	if err != nil || proof.Header == c.abandonedTransition {
 		return errInvalidContent
 	}
 	rosters, transition := c.config.Rosters, chain.Transition{Proof: proof, Change: change}
@@ -98,6 +98,8 @@ func (c *Client) installBlock(id protocol.ObjectID, proof chain.BlockProof, cont
 		return errInvalidContent
 	case c.isBackfill(id):
 		return c.backfillBlock(block)
+	case !isCandidate && c.isAbandonedNextBlock(block):
+		return errInvalidProof
 	}
 	if c.config.CountEvent("block downloaded"); isCandidate {
 		c.host.InstallCandidate(block)
@@ -108,7 +110,7 @@ func (c *Client) installBlock(id protocol.ObjectID, proof chain.BlockProof, cont
 }
 
 func (c *Client) backfillBlock(block *Block) error {
-	if c.config.Rosters.VerifyBlock(c.config.Scheme, c.config.ChainID, block) != nil {
+	if c.config.Rosters.VerifyBlock(c.config.Scheme, c.config.ChainID, block) != nil || c.isAbandonedHeader(block.Proof.Header) {
 		return errInvalidProof
 	}
 	if err := c.checkNeighbors(block); err != nil {

@@ -2,6 +2,7 @@ package blocksync
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
@@ -44,7 +45,7 @@ func (h *RosterHistory) Close() error { return h.log.Close() }
 // store.ErrNotFound. It alone is safe for concurrent use. The caller must not modify the result.
 func (h *RosterHistory) ReadTransition(epoch uint64) ([]byte, error) {
 	data, found := h.log.Get(epoch)
-	if !found {
+	if !found || len(data) == 0 {
 		return nil, fmt.Errorf("transition of roster epoch %d: %w", epoch, store.ErrNotFound)
 	}
 	return data, nil
@@ -75,17 +76,36 @@ func (h *RosterHistory) GetEpoch() uint32 { return uint32(len(h.transitions)) }
 // GetContentLimit bounds the content of a block that any known roster has signed.
 func (h *RosterHistory) GetContentLimit() int { return ComputeContentLimit(h.maxBlockBytes) }
 
-// AddTransition durably stores a verified transition. It replaces a stored one that has another header.
+// AddTransition durably stores a verified transition. It replaces a stored one that has another header, and deletes
+// the later ones if that gave another roster.
 func (h *RosterHistory) AddTransition(transition chain.Transition) error {
 	epoch := transition.Change.Epoch
 	if stored, found := h.loadTransition(uint64(epoch)); found && stored.Proof.Header == transition.Proof.Header {
 		return nil
+	} else if found && stored.Proof.Header.RosterHash != transition.Proof.Header.RosterHash {
+		if err := h.deleteTransitions(epoch); err != nil {
+			return err
+		}
 	}
 	if err := h.log.Put(uint64(epoch), transition.Append(nil)); err != nil {
 		return err
 	}
 	h.transitions = h.transitions[:min(epoch, h.GetEpoch())]
 	h.extendTransitions()
+	return nil
+}
+
+// deleteTransitions durably deletes the transitions that leave firstEpoch or a later one. The highest goes first, so a
+// crash leaves no gap.
+func (h *RosterHistory) deleteTransitions(firstEpoch uint32) error {
+	for _, epoch := range slices.Backward(h.log.ListKeys()) {
+		if epoch >= uint64(firstEpoch) {
+			if err := h.log.Put(epoch); err != nil {
+				return err
+			}
+		}
+	}
+	h.transitions, h.cursor = h.transitions[:min(firstEpoch, h.GetEpoch())], h.genesis
 	return nil
 }
 

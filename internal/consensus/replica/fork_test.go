@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/blocksync"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
@@ -212,5 +213,123 @@ func TestOperatorsResumeTheChainOfOneValidatorAfterAFork(t *testing.T) {
 	n.requireResumed()
 	if actual := n.nodes[0].readBlock(3).Proof.Header.Hash(); actual != expected {
 		t.Fatalf("block 3 is %s, expected %s", actual, expected)
+	}
+}
+
+// approveChainOf follows "After a fork" for the chain of node, whose last block is 3. others lose their disks.
+func (n *testNetwork) approveChainOf(node *testNode, others ...*testNode) {
+	n.t.Helper()
+	n.deliveries, n.hashes, node.isFailureExpected = nil, map[uint64]chain.Hash{}, false
+	clear(n.votes)
+	for _, other := range others {
+		other.restartWith(vfs.NewMemory())
+	}
+	node.start()
+	n.runToHeight(3, time.Minute)
+	n.runFor(slotLength)
+	abandoned := listTransitions(node)
+	for _, other := range others {
+		for _, transition := range abandoned {
+			other.AddTransition(n.now, transition)
+		}
+	}
+	for _, member := range n.listRunning() {
+		n.requireNoError(member.ApproveRestartAfterFork(n.now, 4))
+		if len(abandoned) > 0 && member.AddTransition(n.now, abandoned[0]) {
+			n.t.Fatalf("validator %d stores an abandoned transition again", member.id)
+		}
+	}
+}
+
+func (n *testNetwork) resumeChainOf(node *testNode, others ...*testNode) {
+	n.t.Helper()
+	n.approveChainOf(node, others...)
+	expected := node.store.proof.Header.Hash()
+	n.requireResumed()
+	if actual := others[0].readBlock(3).Proof.Header.Hash(); actual != expected {
+		n.t.Fatalf("block 3 is %s, expected %s", actual, expected)
+	}
+}
+
+func listTransitions(node *testNode) (transitions []chain.Transition) {
+	for epoch := range node.store.rosters.GetEpoch() {
+		encoded, readErr := node.ReadTransition(epoch)
+		transition, err := wire.Decode(encoded, chain.ReadTransition)
+		node.network.requireNoError(errors.Join(readErr, err))
+		transitions = append(transitions, transition)
+	}
+	return transitions
+}
+
+// storeTransitions has the stopped node store the transitions of source.
+func (n *testNetwork) storeTransitions(node, source *testNode) {
+	n.t.Helper()
+	node.start()
+	for _, transition := range listTransitions(source) {
+		if !node.AddTransition(n.now, transition) {
+			n.t.Fatalf("the transition of epoch %d is not stored", transition.Change.Epoch)
+		}
+	}
+	node.stop()
+}
+
+func TestOperatorsResumeAChainWhoseHolderStoresTransitionsOfTheOther(t *testing.T) {
+	n, node := startForkedNetwork(t, 5)
+	n.changeRoster(chain.RosterChange{Parameters: &n.genesis.Parameters})
+	n.changeRoster(chain.RosterChange{Remove: []string{n.genesis.Members[3].Name}})
+	n.storeTransitions(node, n.nodes[1])
+	n.resumeChainOf(node, n.nodes[:3]...)
+	takeBackups(n.nodes...)()
+	if n.runBlocks(2); len(listTransitions(node)) != 1 {
+		t.Fatalf("%d transitions are stored, expected only that of the restart", len(listTransitions(node)))
+	}
+}
+
+func TestOperatorsResumeAChainOfAnEarlierFormatAfterAFork(t *testing.T) {
+	n := startNetwork(t, 4, func(n *testNetwork) { n.genesis.Format = chain.Format3 })
+	n.haltByWiping(n.nodes[:3]...)
+	n.requireRefusal(n.nodes[3].ApproveRestart(n.now, 1), "cannot complete")
+	for _, node := range n.nodes {
+		n.requireNoError(node.ApproveRestartAfterFork(n.now, 1))
+	}
+	n.requireResumed()
+}
+
+// startLateMember resumes the chain of validator 3 without validator 2, and then starts that with the abandoned chain.
+func startLateMember(t *testing.T, blockCount uint64) *testNetwork {
+	n, node := startForkedNetwork(t, blockCount)
+	late := n.nodes[2]
+	late.stop()
+	n.resumeChainOf(node, n.nodes[:2]...)
+	late.isFailureExpected = true
+	late.start()
+	delete(n.hashes, late.getHeight()) // The start has reported its last block.
+	return n
+}
+
+func TestLateMemberOfAnAbandonedChainStopsNobody(t *testing.T) {
+	for _, blockCount := range []uint64{12, 30} {
+		n := startLateMember(t, blockCount)
+		n.runUntil(10*time.Minute, "a longer chain than the abandoned one", func() bool { return n.nodes[3].getHeight() > blockCount+2 })
+	}
+}
+
+func TestTransitionOfAnAbandonedChainStopsNobody(t *testing.T) {
+	n, node := startForkedNetwork(t, 5)
+	n.changeRoster(chain.RosterChange{Parameters: &n.genesis.Parameters})
+	abandoned := listTransitions(n.nodes[1])[0]
+	n.resumeChainOf(node, n.nodes[:3]...)
+	takeBackups(node)()
+	node.CompareTransition(n.now, abandoned)
+	n.runBlocks(2)
+}
+
+// The first probe of a process is reliable, so a member answers it whenever it starts.
+func TestLateWitnessOfAnAbandonedChainLeavesTheDiskTrusted(t *testing.T) {
+	n := startLateMember(t, 12)
+	reply := &protocol.ProbeReply{Witness: n.nodes[2].store.getCertificate()}
+	n.requireNoError(n.nodes[0].guard.signer.HandleWitness(n.genesis.Members[2].VoteKey, reply))
+	if state := n.nodes[0].guard.signer.GetDiskState(); state != protocol.DiskTrusted {
+		t.Fatalf("the disk is %v, expected trusted", state)
 	}
 }

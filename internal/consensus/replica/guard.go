@@ -31,6 +31,8 @@ type guard struct {
 	// forkEvidence is verified, and savedForkEvidence is not yet. Either may be nil, or of another roster.
 	forkEvidence, savedForkEvidence *protocol.ForkEvidence
 	nextForkBroadcast               time.Time
+	// abandonHeight is the height of the operator's latest approval of a restart after a fork, or 0.
+	abandonHeight uint64
 
 	permission             permission // at the latest update
 	nextProbe, announcedAt time.Time

@@ -104,3 +104,39 @@ func TestKnownIssueForkBeforeARosterChangeHaltsNoOtherValidator(t *testing.T) {
 func TestKnownIssuePowerLossOnAllErasesARecentWitness(t *testing.T) {
 	knownissue.ExpectFailure(t, checkWitnessAfterPowerLoss(t, 500*time.Millisecond))
 }
+
+// A vote does not name its roster, so one of the abandoned chain is a valid witness.
+func TestKnownIssueWitnessesOfAnAbandonedChainHaltTheChosenOne(t *testing.T) {
+	n := startLateMember(t, 30)
+	takeBackups(n.nodes[0], n.nodes[1], n.nodes[3])()
+	height := n.nodes[3].getHeight()
+	var violation error
+	if n.runFor(2 * time.Minute); n.nodes[3].getHeight() <= height+1 {
+		violation = fmt.Errorf("the chosen chain halts at height %d", height)
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+// The transition's certificate has decided the height. The rest of the test follows the operator guide.
+func TestKnownIssueAbandonedTransitionOfTheNextHeightNeedsASecondApproval(t *testing.T) {
+	n, node := startForkedNetwork(t, 3)
+	n.changeRoster(chain.RosterChange{Remove: []string{n.genesis.Members[3].Name}})
+	n.storeTransitions(node, n.nodes[1])
+	n.approveChainOf(node, n.nodes[:3]...)
+	var violation error
+	if n.runFor(time.Minute); n.getHeight() == 3 {
+		violation = errors.New("no restart block follows the approvals")
+		restore := takeBackups(n.nodes...)
+		for _, member := range n.nodes {
+			member.stop()
+		}
+		n.runFor(slotLength)
+		restore()
+		n.runFor(time.Minute)
+		for _, member := range n.nodes {
+			n.requireNoError(member.ApproveRestartAfterFork(n.now, 4))
+		}
+	}
+	n.requireResumed()
+	knownissue.ExpectFailure(t, violation)
+}

@@ -60,6 +60,7 @@ func (r *Replica) openFiles() (err error) {
 		return err
 	}
 	g.loadForkEvidence()
+	g.loadAbandonHeight()
 	if g.approvalsV2, err = readApprovalsV2(config.FS, config.KeyFS); err != nil {
 		return err
 	}

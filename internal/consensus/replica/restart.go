@@ -27,22 +27,32 @@ var ErrUnconfirmedCopy = errors.New("the node directory is a copy that no peers 
 // ApproveRestart makes the validator leave the ordinary rounds, and vote for a restart at height or shortly after it.
 // Repeating it is safe. An error is a refusal and leaves the replica running, unless the disk has failed.
 func (r *Replica) ApproveRestart(now time.Time, height uint64) error {
-	return r.approveRestart(now, height, nil)
+	return r.approveRestart(now, height, nil, false)
 }
 
 // AttestAndApproveRestart is ApproveRestart with the operator's statement that the disk holds every vote of its key.
 // An unchecked disk then counts as intact.
 func (r *Replica) AttestAndApproveRestart(now time.Time, height uint64) error {
-	return r.approveRestart(now, height, r.guard.signer.AttestDisk)
+	return r.approveRestart(now, height, r.guard.signer.AttestDisk, false)
 }
 
 // ApproveRestartAfterFork is ApproveRestart with the operators' decision to continue the stored chain and abandon every
-// other. A stale disk then counts as intact, which reverts any later block that only lost disks knew.
+// other. A stale disk then counts as intact, which reverts any later block that only lost disks knew. If height is the next
+// one and no third of the stake is ahead, the transitions above the last block are deleted, even if a refusal follows.
 func (r *Replica) ApproveRestartAfterFork(now time.Time, height uint64) error {
-	return r.approveRestart(now, height, r.guard.signer.AbandonLostVotes)
+	r.setTime(now)
+	if h := r.current; r.err == nil && h.self != noValidator && height == h.height && r.guard.links.HasLaterRoster() && !r.sync.IsBehind() {
+		r.logger.Warn("the operator has abandoned the roster changes above the last block", "roster_epoch", h.roster.Epoch)
+		r.recordError(r.sync.AbandonLaterTransitions())
+		r.updateLinks()
+		if err := r.scheduler.runTasks(false); err != nil {
+			return err
+		}
+	}
+	return r.approveRestart(now, height, func() { r.guard.abandonOtherChains(height) }, true)
 }
 
-func (r *Replica) approveRestart(now time.Time, height uint64, attest func()) error {
+func (r *Replica) approveRestart(now time.Time, height uint64, attest func(), isAfterFork bool) error {
 	r.setTime(now)
 	h := r.current
 	switch {
@@ -54,7 +64,7 @@ func (r *Replica) approveRestart(now time.Time, height uint64, attest func()) er
 		return fmt.Errorf("restart is complete: block %d is a restart block", h.roster.RestartHeight)
 	case height == 0 || height > h.height || h.height-height >= signer.ApprovalSpan:
 		return fmt.Errorf("restart is for height %d, but this validator's next height is %d", height, h.height)
-	case h.roster.Format < chain.CurrentFormat && r.guard.signer.LacksIntactThird() && !r.guard.signer.IsUnconfirmedCopy():
+	case !isAfterFork && h.roster.Format < chain.CurrentFormat && r.guard.signer.LacksIntactThird() && !r.guard.signer.IsUnconfirmedCopy():
 		// An approval would also make the signing state unreadable for the release that can still finish its own restart.
 		return errors.New("the upgrade cannot complete, since over two-thirds of the stake is on lost disks or unconfirmed copies, or has signed " +
 			"an unfinished restart of 0.2.0; have the copies approve first, or finish that restart with 0.2.0")
@@ -105,12 +115,18 @@ func (h *heightState) advanceRestart() {
 	h.sendVotes()
 }
 
-// renewApproval repeats a restart whose block has left a third of the stake stale. A stale approver that started after
+// renewApproval repeats a restart whose block has left too much stake stale. A stale approver that started after
 // the others had locked that block may have voted above it, so only a second one releases it.
 func (h *heightState) renewApproval() {
-	if (h.guard.signer.IsStale() || h.hasRestartClaims()) && h.guard.signer.RenewApproval() {
+	if (h.guard.signer.IsStale() || h.hasRestartClaims() || h.needsRestartClaimants()) && h.guard.signer.RenewApproval() {
 		h.emit(approvalsChanged)
 	}
+}
+
+// needsRestartClaimants reports whether some members claim to be in the restart rounds, and the reachable others are no quorum.
+func (h *heightState) needsRestartClaimants() bool {
+	claimants := h.listEntered(chain.RestartRound)
+	return claimants.Count() > 0 && !h.roster.IsQuorum(h.roster.SumStake(h.peers.removeSuspects(h.roster.Occupied()).Subtract(claimants)))
 }
 
 // hasRestartClaims reports whether a third of the stake claims to be in the restart rounds.

@@ -324,3 +324,26 @@ func TestInterruptedRecoveryNeedsNoSecondApproval(t *testing.T) {
 		t.Fatalf("the last restart block is %d, expected 4", height)
 	}
 }
+
+// The stale approver has a quarter of the stake, and another quarter is missing.
+func TestInterruptedRecoveryResumesWithAMissingMember(t *testing.T) {
+	n := startNetwork(t, 4)
+	n.runBlocks(2)
+	n.nodes[3].stop()
+	n.haltByWiping(n.nodes[2])
+	for _, node := range n.nodes[:2] {
+		node.SetSuspects(n.now, chain.Bitmap{0b1000})
+	}
+	n.filter = func(_, _ chain.ValidatorID, message protocol.Message) bool { return dropPrecommits(message) }
+	n.approveRestart(n.nodes[:3]...)
+	for _, node := range n.nodes[:2] {
+		n.runUntil(slotLength, "a lock", func() bool { return node.guard.signer.GetRecord().State.LockedRound != tendermint.NoRound })
+	}
+	takeBackups(n.nodes[2])()
+	n.filter = nil
+	n.runFor(slotLength)
+	clear(n.votes) // A stale approver may contradict its lost votes.
+	n.approveRestart(n.nodes[2])
+	n.runToHeight(4, 2*time.Minute)
+	n.requireResumed()
+}

@@ -139,6 +139,8 @@ func (s syncHost) InstallBlock(downloaded *blocksync.Block) {
 	}
 }
 
+func (s syncHost) HasAbandonedOtherChains() bool { return s.r.guard.hasAbandonedOtherChains() }
+
 func (s syncHost) PreserveState() { s.r.store.preserveState() }
 
 func (s syncHost) InstallSnapshot(proof chain.BlockProof, content *wire.Reader) error {

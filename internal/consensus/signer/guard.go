@@ -119,7 +119,7 @@ func (s *Signer) RecordPeerHeight(from chain.VoteKey, height uint64) {
 // HandleWitness is the part of HandleReply that holds whoever sent reply. from is blamed for a forgery.
 func (s *Signer) HandleWitness(from chain.VoteKey, reply *protocol.ProbeReply) error {
 	sender := s.getPeer(from)
-	if s.probe == nil || sender.hasForged || reply.Witness == nil || !s.isLostVote(reply.Witness.Vote) {
+	if s.probe == nil || s.hasAbandonedVotes || sender.hasForged || reply.Witness == nil || !s.isLostVote(reply.Witness.Vote) {
 		return nil
 	}
 	sender.hasForged = !s.verifyWitness(reply.Witness, reply.Keys)

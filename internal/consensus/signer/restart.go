@@ -29,6 +29,7 @@ func (s *Signer) AttestDisk() { s.isAttested = true }
 // AbandonLostVotes is AttestDisk for any disk: its operator declares that the votes which it lacks belong to an abandoned
 // chain. Call Update afterwards.
 func (s *Signer) AbandonLostVotes() {
+	s.hasAbandonedVotes = true
 	if s.AttestDisk(); s.state.isStale {
 		s.config.Logger.Warn("the operator has abandoned the lost votes of this key", "height", s.tip.Height)
 		s.advanceRecord()

@@ -88,6 +88,8 @@ type Signer struct {
 	// hasOperatorApproval means that the approval was given to this process, and not read from the disk. isAttested
 	// means that the operator has also stated that the disk is current.
 	hasOperatorApproval, isAttested bool
+	// hasAbandonedVotes means that the operator has called AbandonLostVotes for this process, which has recorded every later vote.
+	hasAbandonedVotes bool
 }
 
 // Initialize marks the data directory fs as belonging to key, which has never signed. Call it once, when the

@@ -1,7 +1,7 @@
 // Package mixkey keeps a validator's mix keys and erases the old ones.
 //
 // The keys form a hash chain: the seed of generation g+1 is a hash of the seed of generation g, and the
-// key announced for table epoch g is that of generation g. The key file holds only the oldest seed that is
+// key announced for table epoch g is that of generation g, or a later one if an abandoned chain has used that. The key file holds only the oldest seed that is
 // still needed, so a seized machine cannot unwrap packets recorded under earlier keys.
 package mixkey
 
@@ -53,7 +53,9 @@ type Ring struct {
 	pairs []*keyPair
 	// previous is the key that was active before active, or nil.
 	active, previous *keyPair
-	save             func(Seed) error
+	// minGeneration is the lowest generation to announce. It exceeds the table epoch only after an abandoned chain.
+	minGeneration uint32
+	save          func(Seed) error
 }
 
 // NewRing returns the ring that starts at seed. save must durably replace the stored seed.
@@ -64,21 +66,20 @@ func NewRing(seed Seed, save func(Seed) error) *Ring {
 // Update erases the keys that directory has retired, and returns the keys that member id should
 // try on a packet, the active one first. blocksIntoEpoch counts from the last rotation.
 func (r *Ring) Update(directory *chain.Directory, id chain.ValidatorID, blocksIntoEpoch uint64) ([]onion.KeyPair, error) {
-	for last := r.pairs[len(r.pairs)-1]; last.seed.Generation < directory.Pending.Epoch; {
-		last = deriveKeyPair(last.seed.getNext())
-		r.pairs = append(r.pairs, last)
-	}
+	r.derivePairs(directory.Pending.Epoch)
 	findKey := func(table chain.MixKeyTable) int {
 		public := table.GetKey(directory.Roster, id)
 		return slices.IndexFunc(r.pairs, func(pair *keyPair) bool { return pair.Public == public })
 	}
-	activeIndex := findKey(directory.Active)
+	activeIndex, nextIndex := findKey(directory.Active), findKey(directory.Next)
+	r.minGeneration = r.pairs[0].seed.Generation + uint32(nextIndex+1)
+	r.derivePairs(r.minGeneration)
 	if activeIndex < 0 { // The directory is older than the key file: the validator is catching up.
 		return nil, nil
 	}
 	active := r.pairs[activeIndex]
 	keys := []onion.KeyPair{active.KeyPair}
-	if nextIndex := findKey(directory.Next); nextIndex > activeIndex {
+	if nextIndex > activeIndex {
 		keys = append(keys, r.pairs[nextIndex].KeyPair) // for senders that have seen a later block
 	}
 	if r.active != active {
@@ -102,9 +103,16 @@ func (r *Ring) Update(directory *chain.Directory, id chain.ValidatorID, blocksIn
 	return keys, nil
 }
 
+func (r *Ring) derivePairs(lastGeneration uint32) {
+	for last := r.pairs[len(r.pairs)-1]; last.seed.Generation < lastGeneration; {
+		last = deriveKeyPair(last.seed.getNext())
+		r.pairs = append(r.pairs, last)
+	}
+}
+
 // GetPublicKey returns the key to announce for a table epoch that Update has reached.
 func (r *Ring) GetPublicKey(epoch uint32) (chain.Key, bool) {
-	index := int(epoch) - int(r.pairs[0].seed.Generation)
+	index := int(max(epoch, r.minGeneration)) - int(r.pairs[0].seed.Generation)
 	if index < 0 || index >= len(r.pairs) {
 		return chain.Key{}, false
 	}

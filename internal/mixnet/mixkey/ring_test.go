@@ -1,12 +1,14 @@
 package mixkey_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/chain/chaintest"
 	"github.com/bilvana/mixledger/internal/crypto/curve"
+	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/mixnet/mixkey"
 )
 
@@ -73,4 +75,44 @@ func TestEpochsWithinTheGracePeriodKeepOnlyThePreviousKey(t *testing.T) {
 			t.Errorf("in epoch 8 of %d blocks, generation %d is stored, expected 7", epochBlocks, stored.Generation)
 		}
 	}
+}
+
+// listActiveKeysAfterAbandonedChain returns the key that a ring of generation 50 has for each of epochCount epochs from
+// genesis, which is zero if it lacks the published one.
+func listActiveKeysAfterAbandonedChain(t *testing.T, epochCount int) (activeKeys []chain.Key) {
+	parameters := chain.GetDefaultParameters("")
+	parameters.MixKeyEpochBlocks = 1
+	network := chaintest.NewNetwork(t, 3, parameters)
+	ring := mixkey.NewRing(mixkey.Seed{Generation: 50, Secret: chain.Key{1}}, func(mixkey.Seed) error { return nil })
+	activeKeys = make([]chain.Key, epochCount)
+	for epoch := range activeKeys {
+		keys, err := ring.Update(network.Directory, 0, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if len(keys) > 0 {
+			activeKeys[epoch] = keys[0].Public
+		}
+		var actions chain.Actions
+		if key, found := ring.GetPublicKey(network.Directory.Pending.Epoch); found {
+			actions.MixKeys = append(actions.MixKeys, network.Announce(t, 0, key))
+		}
+		network.Commit(t, actions)
+	}
+	return activeKeys
+}
+
+func TestRingThatIsAheadOfTheChainAnnouncesANewKeyInEachEpoch(t *testing.T) {
+	keys := listActiveKeysAfterAbandonedChain(t, 8)[chain.AnnouncementLead:]
+	if slices.Contains(keys, chain.Key{}) || len(slices.Compact(slices.Clone(keys))) != len(keys) {
+		t.Fatalf("the active keys are %v, expected a new one in each epoch", keys)
+	}
+}
+
+func TestKnownIssueRingThatIsAheadOfTheChainLacksItsPublishedKeys(t *testing.T) {
+	var violation error
+	if slices.Contains(listActiveKeysAfterAbandonedChain(t, 3), chain.Key{}) {
+		violation = errors.New("the validator lacks its published mix key")
+	}
+	knownissue.ExpectFailure(t, violation)
 }
