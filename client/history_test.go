@@ -72,7 +72,11 @@ func TestEarlierListIsRecognisedInAnyOrderAfterItLeavesTheHistory(t *testing.T) 
 	})
 }
 
-func TestListOf250RowsOf30BitsTakesThreePackets(t *testing.T) {
+func TestListOf250RowsOf30BitsTakesThreePackets(t *testing.T) { payListOf250Rows(t, true, 3) }
+
+func TestListWithACallersKeyTakesTwoMoreSlots(t *testing.T) { payListOf250Rows(t, false, 5) }
+
+func payListOf250Rows(t *testing.T, isKeyNew bool, slotCount time.Duration) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone, outputs := n.connectPhone(0, lossless), buildList(250, 1000)
 		for index := 0; index < len(outputs); index += 50 {
@@ -80,8 +84,9 @@ func TestListOf250RowsOf30BitsTakesThreePackets(t *testing.T) {
 		}
 		time.Sleep(2 * slotLength)
 		n.AdvanceToOffset(0)
-		phone.payWithNewKey("list", outputs...)
-		phone.waitForStatus("list", StatusConfirmed, 3*slotLength+5*time.Second)
+		_, err := phone.Pay(Order{Key: "list", Outputs: outputs, IsKeyNew: isKeyNew})
+		n.Require(err)
+		phone.waitForStatus("list", StatusConfirmed, slotCount*slotLength+5*time.Second)
 		n.ExpectSpent(0, 245*1000)
 	})
 }

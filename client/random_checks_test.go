@@ -74,10 +74,10 @@ func (m *walletModel) hasReplacedKey(transactionID string) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if device := m.querySigners[transactionID]; device != nil {
-		return device.isRetired
+		return device.accountSeed != m.accountSeed
 	}
 	signing := m.signings[transactionID]
-	return signing != nil && signing.device.isRetired
+	return signing != nil && signing.device.accountSeed != m.accountSeed
 }
 
 func (m *walletModel) findOrder(key string) *modelOrder {
@@ -95,12 +95,14 @@ func (m *walletModel) ensureOpen(device *modelDevice) {
 type rowExecution struct {
 	sequence uint64
 	outcome  ledger.Outcome
+	deviceID int // of the first signer
 }
 
-// explainsReason reports whether a copy that has read the execution may report reason without a transaction of its own.
-func (e rowExecution) explainsReason(reason Reason) bool {
+// explainsReason reports whether device may report reason without a transaction of its own. Only the execution of
+// another device counts as an earlier one.
+func (e rowExecution) explainsReason(device *modelDevice, reason Reason) bool {
 	status, own := convertOutcome(e.outcome)
-	return reason == own || e.outcome.IsFirstExecution() &&
+	return reason == own || e.outcome.IsFirstExecution() && e.deviceID != device.id &&
 		reason == map[Status]Reason{StatusConfirmed: ReasonAlreadyPaid, StatusRejected: ReasonAlreadyRejected}[status]
 }
 
@@ -128,7 +130,7 @@ func (m *walletModel) checkSafety() {
 		m.logf("ledger: sequence %d, %d rows from %v, device %d", transaction.Sequence, len(signing.rows), signing.rows[0], signing.device.id)
 		for offset, id := range signing.rows {
 			outcomes[fmt.Sprint(transaction.ID, " ", id)] = transaction.Outcomes[offset]
-			executions[id] = append(executions[id], rowExecution{transaction.Sequence, transaction.Outcomes[offset]})
+			executions[id] = append(executions[id], rowExecution{transaction.Sequence, transaction.Outcomes[offset], signing.device.id})
 		}
 	}
 	paidCounts := map[rowID]int{}
@@ -147,7 +149,7 @@ func (m *walletModel) checkSafety() {
 		outcome, hasExecuted := outcomes[fmt.Sprint(final.row.TransactionID, " ", final.id)]
 		switch _, reason := convertOutcome(outcome); {
 		case final.row.Status == StatusDismissed:
-		case final.row.TransactionID == "" && !slices.ContainsFunc(executions[final.id], func(e rowExecution) bool { return e.explainsReason(final.row.Reason) }),
+		case final.row.TransactionID == "" && !slices.ContainsFunc(executions[final.id], func(e rowExecution) bool { return e.explainsReason(final.device, final.row.Reason) }),
 			final.row.TransactionID != "" && (!hasExecuted || reason != final.row.Reason):
 			m.findings["false-outcome"] = description
 		case (final.row.Status == StatusConfirmed) != (paidCounts[final.id] > 0):

@@ -28,6 +28,7 @@ type modelDevice struct {
 	id                int
 	store             *observedStore
 	isOpen, isRetired bool
+	accountSeed       [32]byte
 }
 
 type modelBackup struct {
@@ -162,7 +163,7 @@ func (m *walletModel) addDevice(records map[string][]byte, credentials *Credenti
 		m.current.isRetired = true
 	}
 	link := []string{lossless, lossless, "3g", "2g"}[m.seed/6%4]
-	device := &modelDevice{testPhone: m.n.newPhone(0, link), id: len(m.devices)}
+	device := &modelDevice{testPhone: m.n.newPhone(0, link), id: len(m.devices), accountSeed: m.accountSeed}
 	device.store = &observedStore{model: m, device: device}
 	device.store.records = maps.Clone(records)
 	device.config.Store, device.config.HistoryLimit = device.store, []int{1000, 1000, 5}[m.seed/24%3]

@@ -1,7 +1,20 @@
 # Tests that were loosened, and their state
 
 A language model listed every fault test that had been changed or exempted, and another went through that list. Runs were on a shared 32-core machine with a
-load average of 45 to 120. [replaced-tests.md](replaced-tests.md) and [second-reading.md](second-reading.md) have the earlier readings. The next section is the second reading of the changes below it.
+load average of 45 to 120. [replaced-tests.md](replaced-tests.md) and [second-reading.md](second-reading.md) have the earlier readings. The next two sections are second readings of the changes below them.
+
+## Second reading, c81e7dc to 2d7421b and the wallet's checker
+
+By a language model that wrote none of these changes.
+
+| test | verdict |
+|---|---|
+| c81e7dc, d248592 | They only add tests |
+| 84db7d7 | The same steps, moved to `payFirstPartAndClose` |
+| 2d7421b | Stricter: `TestWorksheetCells` also requires the colour of a `[Red]` format. The other changes add cases |
+| 1bc05e5, `TestListOf250RowsOf30BitsTakesThreePackets` | **Weaker** by a recorded cost, but no test bounded a list with a caller's key. `TestListWithACallersKeyTakesTwoMoreSlots` does. The benchmark sets `IsKeyNew`, so it does not measure that cost |
+| The checker accepts an outcome from the history | Necessary, but **too wide**: it also accepted "already paid" for a device's own execution. It now requires another device's |
+| The checker exempts a code or query of a replaced key | Stricter than at 6053d1e, but **too wide**: it exempted every device that a restore had retired, also under the same key. It now compares the keys. Seeds 0 to 167 and 1000 to 1039 pass in both modes |
 
 ## Second reading, 6053d1e to 5d0d94e
 
