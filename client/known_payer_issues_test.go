@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/lab/knownissue"
+	"github.com/bilvana/mixledger/internal/ledger"
 )
 
 // checkSpent lets every open payment finish, and returns an error unless account 0 has then paid expected. It ends the
@@ -80,4 +81,32 @@ func TestKnownIssueUnlockedWalletDisclosesPrunedPayments(t *testing.T) {
 		}
 		knownissue.ExpectFailure(n.t, violation)
 	})
+}
+
+// The store's cancelled payment was never signed, or its pruned payment was a list of two transactions.
+func TestKnownIssueRestoreUnderTheFirstReleaseIsEstimated(t *testing.T) {
+	for name, isRestored := range map[string]bool{"restored": true, "not restored": false} {
+		t.Run(name, func(t *testing.T) {
+			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+				transactions := []ledger.Transaction{n.newStoreV1("").sign(0, false, newOutput(2, 100))}
+				if !isRestored {
+					transactions = append(transactions, n.newStoreV1("").sign(1, false, newOutput(3, 100)))
+				}
+				n.execute(transactions...)
+				n.WaitUntil("the payments execute", settleTimeout, func() bool { return len(n.ListExecuted(0)) == len(transactions) })
+				time.Sleep(slotLength)
+				account, _ := n.State.GetAccount(0)
+				store := n.newStoreV1(fmt.Sprintf(`,"base":%s`, n.newStoreV1("").encodeJSON(account.Sent)))
+				expected, knownWrong := uint64(100), uint64(200)
+				if isRestored {
+					store.addOrder("cancelled", StatusCancelled, "", newOutput(3, 1))
+				} else {
+					store.put((&wallet{account: accountState{NetworkID: n.network.ID()}}).formatUsedKey("pruned"), "1")
+					expected = 300
+				}
+				store.open().pay("invoice", newOutput(2, 100))
+				knownissue.ExpectFailure(n.t, n.checkSpent(expected, knownWrong))
+			})
+		})
+	}
 }

@@ -11,4 +11,4 @@
 **Limits.** The count is exact unless the store has pruned or cancelled payments, which are taken for one transaction each. A pruned list of several transactions thus makes the wallet hold
 every ID, as a restored one does. As many payments that were merged and pruned, or cancelled unsigned, as the lost phone made transactions hide the restore. A store that 0.2.0 or 0.3.0 has rewritten is not counted.
 
-**Test.** `TestStoreOfTheFirstReleaseHoldsAKeyOnlyIfItWasRestored`.
+**Tests.** `TestStoreOfTheFirstReleaseHoldsAKeyOnlyIfItWasRestored`. `TestKnownIssueRestoreUnderTheFirstReleaseIsEstimated` shows both errors, which stay open.

@@ -87,28 +87,39 @@ func (b *Book) adoptForeignOutcomes(order *Order) {
 }
 
 // adoptForeignRows marks each queued row as paid before if a foreign entry has paid it under the order's key, in a part
-// with other rows.
+// with other rows. If that part's tag may match by chance, the row is dismissed: it may have been paid.
 func (b *Book) adoptForeignRows(order *Order) {
 	if len(order.PayoutID) > 0 {
 		return
 	}
-	paidCounts, outputs := map[ledger.Output]int{}, order.ListOutputs(0, len(order.Rows))
+	paidCounts, uncertainCounts, outputs := map[ledger.Output]int{}, map[ledger.Output]int{}, order.ListOutputs(0, len(order.Rows))
 	for _, part := range selectPartsOfKey(order, b.listPartsSinceKey(order)) {
+		counts := uncertainCounts
+		if part.isCorroborated {
+			counts = paidCounts
+		}
 		for index, row := range part.Rows {
 			if part.Outcomes[index] == ledger.OutcomeConfirmed {
-				paidCounts[row]++
+				counts[row]++
 			}
 		}
 	}
 	for index, output := range outputs {
 		if order.Rows[index].Outcome == ledger.OutcomePaidBefore {
 			paidCounts[output]--
+		} else if order.Rows[index].Status == StatusDismissed {
+			uncertainCounts[output]--
 		}
 	}
 	for index, output := range outputs {
-		if order.Rows[index].Status == StatusQueued && paidCounts[output] > 0 {
-			order.Rows[index].setOutcome(ledger.OutcomePaidBefore)
+		switch row := &order.Rows[index]; {
+		case row.Status != StatusQueued || paidCounts[output]+uncertainCounts[output] <= 0:
+		case paidCounts[output] > 0:
+			row.setOutcome(ledger.OutcomePaidBefore)
 			paidCounts[output]--
+		default:
+			row.Status = StatusDismissed
+			uncertainCounts[output]--
 		}
 	}
 }
@@ -142,10 +153,16 @@ func (b *Book) listPartsSinceKey(order *Order) (parts []ForeignPart) {
 // maxRowShift is the distance by which the rows of a part may have moved if nothing else relates it to the order.
 const maxRowShift = 128
 
+// matchedPart is a foreign part with the order's tag for some first row.
+type matchedPart struct {
+	ForeignPart
+	isCorroborated bool
+}
+
 // selectPartsOfKey returns the parts that have the order's tag for some first row. With thousands of rows that happens
 // by chance, so a part must also be a list start, be signed next to another such part, follow one, or be near the
 // index of its rows in the order.
-func selectPartsOfKey(order *Order, parts []ForeignPart) (selected []ForeignPart) {
+func selectPartsOfKey(order *Order, parts []ForeignPart) (selected []matchedPart) {
 	rowIndexes, firstRowsByTag := map[ledger.Output]int{}, map[ledger.OrderTag][]int{}
 	for index, output := range slices.Backward(order.ListOutputs(0, len(order.Rows))) {
 		rowIndexes[output] = index
@@ -182,14 +199,50 @@ func selectPartsOfKey(order *Order, parts []ForeignPart) (selected []ForeignPart
 	for _, part := range parts {
 		partsByTag[ledger.OrderTag(part.Tag)] = append(partsByTag[ledger.OrderTag(part.Tag)], part)
 	}
+	firstRows := map[ledger.OrderTag]int{}
 	for ; len(pending) > 0; pending = pending[1:] {
 		tag := order.getTag(Span{FirstRow: pending[0]})
 		for _, part := range partsByTag[tag] {
-			selected, pending = append(selected, part), append(pending, pending[0]+len(part.Rows))
+			selected, pending = append(selected, matchedPart{ForeignPart: part}), append(pending, pending[0]+len(part.Rows))
+			firstRows[tag] = pending[0]
 		}
 		delete(partsByTag, tag)
 	}
+	isAdjacent := findAdjacentTags(listed, firstRows)
+	for index, part := range selected {
+		tag := ledger.OrderTag(part.Tag)
+		selected[index].isCorroborated = isAdjacent[tag] || hasExpectedFirstRow(part.ForeignPart, firstRows[tag], rowIndexes)
+	}
 	return selected
+}
+
+// findAdjacentTags returns the tags in firstRows of consecutive parts whose rows are within maxRowShift of each other.
+func findAdjacentTags(parts []ForeignPart, firstRows map[ledger.OrderTag]int) map[ledger.OrderTag]bool {
+	isAdjacent := map[ledger.OrderTag]bool{}
+	for index := 1; index < len(parts); index++ {
+		previousTag, tag := ledger.OrderTag(parts[index-1].Tag), ledger.OrderTag(parts[index].Tag)
+		previousRow, hasPrevious := firstRows[previousTag]
+		firstRow, found := firstRows[tag]
+		gap := firstRow - previousRow - len(parts[index-1].Rows)
+		if hasPrevious && found && tag != previousTag && max(gap, -gap) <= maxRowShift {
+			isAdjacent[previousTag], isAdjacent[tag] = true, true
+		}
+	}
+	return isAdjacent
+}
+
+// hasExpectedFirstRow reports whether firstRow is 0, or the index that rowIndexes gives part. A list start may be
+// maxRowShift from either, since a list has one. The number of such values does not grow with the order.
+func hasExpectedFirstRow(part ForeignPart, firstRow int, rowIndexes map[ledger.Output]int) bool {
+	distance := firstRow
+	for offset, row := range part.Rows {
+		if index, found := rowIndexes[row]; found {
+			shift := firstRow + offset - index
+			distance = min(distance, max(shift, -shift))
+			break
+		}
+	}
+	return distance == 0 || part.IsListStart && distance <= maxRowShift
 }
 
 // limitRepeatedPayout holds a payout whose key has paid from the account's own money, in an entry of Foreign. The ledger
