@@ -29,7 +29,7 @@ func (w connectedWallet) AwaitsHeader() bool {
 
 func (w connectedWallet) HandleHeader() error {
 	if !w.hasCheckedClock.Swap(true) {
-		w.storeClockLag()
+		w.storeFirstSession()
 	}
 	return w.retryAnswers()
 }

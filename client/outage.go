@@ -32,21 +32,33 @@ func (w *wallet) loadOnlineTime() {
 	w.packets.connectedAt = time.Now()
 }
 
-// storeClockLag runs at the first header, since the app may be closed before its first packet.
-func (w *wallet) storeClockLag() {
+// storeFirstSession runs at the first header, since the app may be closed before its first packet.
+func (w *wallet) storeFirstSession() {
 	w.mutex.Lock()
 	defer w.unlock()
-	lag := clampTime(w.link.GetNetworkTime()).Sub(readWallClock(w.config))
-	if w.failure == nil && w.link.IsConnected() && lag > w.account.ClockLag && lag-w.account.ClockLag > maxConnectTime {
+	if w.failure != nil || !w.link.IsConnected() {
+		return
+	}
+	now := readWallClock(w.config)
+	if lag := clampTime(w.link.GetNetworkTime()).Sub(now); lag > w.account.ClockLag && lag-w.account.ClockLag > maxConnectTime {
 		w.account.ClockLag = lag
 		w.stageAccount()
-		_ = w.commit() // Recorded in w.failure.
 	}
+	if w.wasOpenedWithLink() { // Otherwise the first packet needs the previous value.
+		w.account.ConnectedAt = now
+		w.stageAccount()
+	}
+	_ = w.commit() // Recorded in w.failure.
+}
+
+// wasOpenedWithLink is meaningful between the first session and the first connected packet.
+func (w *wallet) wasOpenedWithLink() bool {
+	return w.link.GetFirstSessionTime().Sub(w.packets.connectedAt) <= maxConnectTime
 }
 
 // measureOutageAcrossOpen returns 0 unless the wallet was opened without a link and this is its first connected packet.
 func (w *wallet) measureOutageAcrossOpen() time.Duration {
-	if w.packets.hasConnected || w.link.GetFirstSessionTime().Sub(w.packets.connectedAt) <= maxConnectTime {
+	if w.packets.hasConnected || w.wasOpenedWithLink() {
 		return 0
 	}
 	if w.account.ConnectedAt.IsZero() {

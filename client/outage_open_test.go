@@ -37,3 +37,25 @@ func TestRestartWithoutALinkKeepsTheTimeBeforeOpen(t *testing.T) {
 		n.Require(phone.checkSpread("offline"))
 	})
 }
+
+func TestSessionWithoutAPacketCountsAsOnlineTime(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone := n.openOfflinePhone(0)
+		n.Require(phone.Close())
+		phone.config.Offline = false
+		n.AdvanceToOffset(time.Second)
+		phone.start()
+		time.Sleep(slotLength / 2)
+		if readWallet(phone, func(w *wallet) bool { return w.packets.hasConnected }) {
+			n.t.Fatal("the phone has sent a packet, expected only a session")
+		}
+		phone.startWithoutLink()
+		phone.pay("offline", newOutput(1, 1))
+		time.Sleep(maxConnectTime + slotLength)
+		n.Update(func() { phone.socket.IsOffline = false })
+		phone.waitForStatus("offline", StatusConfirmed, 2*settleTimeout)
+		if leavesAt := readWallet(phone, func(w *wallet) uint64 { return w.history.byKey["offline"].LeavesAt }); leavesAt != 0 {
+			n.t.Errorf("the payment was delayed until packet %d", leavesAt)
+		}
+	})
+}

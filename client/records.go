@@ -52,7 +52,7 @@ type accountState struct {
 	OnlineHeight uint64 `json:"online_height,omitempty"`
 	// OnlineNetworkTime is the entry's clock at OnlineAt, or zero if it is unknown.
 	OnlineNetworkTime time.Time `json:"online_network_time,omitzero"`
-	// ConnectedAt is OnlineAt, except that Open never replaces it. It is zero until the first connection.
+	// ConnectedAt is the wall clock at the latest connected packet or prompt first session, or zero. Open never replaces it.
 	ConnectedAt time.Time `json:"connected_at,omitzero"`
 	// ClockLag is how far the wall clock was behind the entry's at the last connection.
 	ClockLag time.Duration `json:"clock_lag_ns,omitempty"`

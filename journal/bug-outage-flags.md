@@ -7,8 +7,11 @@
 **Cause.** One flag recorded a lost link for the whole wallet. It outlived its transactions, and `Open` took it for a waiting order. The time before `Open` was measured only if no order waited.
 
 **Fix.** The flag is gone: a lost link marks each open transaction as unacknowledged, before the packet is filled, and that mark ends with the transaction.
-`ConnectedAt` is written only by a connected packet. Whenever the first session takes over 30 s, the outage counts from it.
+`Open` never replaces `ConnectedAt`. Whenever the first session takes over 30 s, the outage counts from it.
 
-**Cost.** None in traffic: the schedule and size of packets are unchanged.
+**Sessions without a packet.** In `carried-churn.toml` under `poisson`, a phone was twice closed before its first packet. Its next start took 34 s to connect, and it assumed an outage of an hour,
+although the guide counts from the previous session. A session that starts within 30 s of `Open` is now stored at its first header.
 
-**Tests.** `client.TestLostLinkWithOnlyACodeOpenDelaysNoLaterPayment`, `TestRestartWithoutALinkKeepsTheTimeBeforeOpen`.
+**Cost.** One more commit for each start with a link. The schedule and size of packets are unchanged.
+
+**Tests.** `client.TestLostLinkWithOnlyACodeOpenDelaysNoLaterPayment`, `TestRestartWithoutALinkKeepsTheTimeBeforeOpen`, `TestSessionWithoutAPacketCountsAsOnlineTime`.

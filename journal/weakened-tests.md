@@ -53,6 +53,10 @@ A language model that wrote none of these changes read every test, scenario and 
 | `TestRandomListsWithRandomKeys` | It stayed below 64 transactions. A second test has 250 operations. | 50 seeds pass |
 | Links and disks, 30 slots | Run once with `-all-faults -slots 30`. CI keeps 6 slots, since this took 16 minutes on four threads. | All 56 cases pass |
 
+A later run of `carried-churn.toml` under `poisson` (f28d080) **failed** `no_outcome`: 2 of 3,762 payments were unsigned after the drain. One was [a bug](bug-outage-flags.md), now fixed.
+The other is **unexplained**. Its phone had no acknowledgement from 60 to 106 s, and sent packets at 147 and 204 s and over 20 more; its payment of 166 s was unsigned at 380 s. The documented delay is none, or under
+141 s of online time if the packet at 147 s did not count. The record has no wallet state, and the scenario was not rerun.
+
 ## The original was wrong
 
 | test | why | now |
