@@ -156,3 +156,37 @@ func TestKnownIssueRowCancelledByAnUnknownMarkIsPaid(t *testing.T) {
 		knownissue.ExpectFailure(t, checkRefused(buildColouredList(t, ".y.y", "A", "C", "")))
 	})
 }
+
+// checkRowRefused returns an error unless the list in data has a problem in row.
+func checkRowRefused(t *testing.T, data []byte, row int) error {
+	list, err := ReadList(data, testOptions)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !slices.ContainsFunc(list.Problems, func(problem Problem) bool { return problem.Row == row }) {
+		return fmt.Errorf("row %d is accepted, expected a problem", row)
+	}
+	return nil
+}
+
+func setCellFill(file *excelize.File, cell, rgb string) error {
+	style, err := file.NewStyle(buildFillStyle(rgb))
+	return errors.Join(err, file.SetCellStyle("Week 1", cell, cell, style))
+}
+
+func TestKnownIssueRedCellInAPinkColumnIsPaid(t *testing.T) {
+	knownissue.ExpectFailure(t, checkRowRefused(t, reviseWorkbook(t, buildColouredList(t, "pppp", "E", "E", ""), func(file *excelize.File) error {
+		return errors.Join(file.SetCellStr("Week 1", "E3", "moved away"), setCellFill(file, "E3", "FF0000"))
+	}), 3))
+}
+
+func TestKnownIssueColourOfAnEmptyCellIsIgnoredDespiteALegend(t *testing.T) {
+	t.Run("empty sample in the legend", func(t *testing.T) {
+		knownissue.ExpectFailure(t, checkRowRefused(t, reviseWorkbook(t, buildColouredList(t, ".y..", "A", "A", "= cancelled"), func(file *excelize.File) error {
+			return setCellFill(file, "B7", "FFFF00")
+		}), 3))
+	})
+	t.Run("empty cell in the row", func(t *testing.T) {
+		knownissue.ExpectFailure(t, checkRowRefused(t, buildColouredList(t, ".y..", "E", "E", "Yellow = cancelled"), 3))
+	})
+}

@@ -62,3 +62,26 @@ func TestKnownIssueResolvedListMissesALoneMovedPart(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, violation)
 }
+
+// The key paid rows 0 to 9 of a long file, and after an edit its row 160. The order has only five rows of that file.
+func TestKnownIssueShortenedListMissesAPartBeyondItsLength(t *testing.T) {
+	book, order := new(Book), &Order{Seed: []byte("seed")}
+	for index := range uint32(5) {
+		order.Rows = append(order.Rows, Row{Recipient: 158 + index, Amount: 5, Status: StatusQueued})
+	}
+	for index, span := range []struct{ firstRow, rowCount int }{{0, 10}, {160, 1}} {
+		tag := order.getTag(Span{FirstRow: span.firstRow})
+		part := ForeignPart{Tag: tag[:], IsListStart: true}
+		for offset := range span.rowCount {
+			part.Rows = append(part.Rows, ledger.Output{Recipient: uint32(span.firstRow + offset), Amount: 5})
+			part.Outcomes = append(part.Outcomes, ledger.OutcomeConfirmed)
+		}
+		book.Foreign = append(book.Foreign, &ForeignEntry{Index: uint64(index), Sequence: uint64(index), Parts: []ForeignPart{part}})
+	}
+	book.adoptForeignRows(order)
+	var violation error
+	if status := order.Rows[2].Status; status == StatusQueued {
+		violation = fmt.Errorf("a row that its key has paid is %s", status)
+	}
+	knownissue.ExpectFailure(t, violation)
+}
