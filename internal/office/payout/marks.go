@@ -25,11 +25,17 @@ func (r record) getColours() rowColours { return rowColours{r.account.Colours, r
 
 func isRed(colours sheet.Colours) bool { return colours.Fill.IsRed() || colours.Font.IsRed() }
 
+// redMark is the red fill and font of a column's cell. The other colours are 0.
+type redMark struct {
+	column  int
+	colours sheet.Colours
+}
+
 // markFinder collects what may cancel rows.
 type markFinder struct {
-	isFlagColumn []bool        // by column: its header is a word such as "cancelled"
-	redRows      map[int][]int // by column
-	colouredRows []int         // with any colour in an unmapped column
+	isFlagColumn []bool // by column: its header is a word such as "cancelled"
+	redRows      map[redMark][]int
+	colouredRows []int // with any colour in an unmapped column
 	rowCount     int
 	// legendRow is a row around the list that says that a colour cancels, or 0.
 	legendRow int
@@ -38,7 +44,7 @@ type markFinder struct {
 }
 
 func newMarkFinder(layout *layout) markFinder {
-	finder := markFinder{redRows: make(map[int][]int), legendRowsByFont: make(map[sheet.Colour]int)}
+	finder := markFinder{redRows: make(map[redMark][]int), legendRowsByFont: make(map[sheet.Colour]int)}
 	for _, name := range layout.names {
 		finder.isFlagColumn = append(finder.isFlagColumn, cancellationHeader.MatchString(normalizeName(name)))
 	}
@@ -61,13 +67,16 @@ func (f *markFinder) collectLegend(row sheet.Row, text string) {
 	}
 }
 
-// hasRedMark reports whether the cell at index shows a red that neither its column nor the row's account has.
-func hasRedMark(row sheet.Row, index int, account sheet.Colours) bool {
-	cell := row.Cells[index]
-	isMark := func(colour sheet.Colour, usual ...sheet.Colour) bool {
-		return colour.IsRed() && !slices.Contains(usual, colour)
+// findRedMark returns the reds that the cell at index shows and that neither its column nor the row's account has.
+func findRedMark(row sheet.Row, index int, account sheet.Colours) redMark {
+	cell, mark := row.Cells[index], redMark{column: index}
+	if fill := cell.Colours.Fill; fill.IsRed() && fill != account.Fill && fill != row.GetColumnFill(index) {
+		mark.colours.Fill = fill
 	}
-	return isMark(cell.Colours.Fill, account.Fill, row.GetColumnFill(index)) || isMark(cell.Colours.Font, account.Font) && !isBlank(cell)
+	if font := cell.Colours.Font; font.IsRed() && font != account.Font && !isBlank(cell) {
+		mark.colours.Font = font
+	}
+	return mark
 }
 
 // collectMarks takes a payment's row, and returns its remark that may cancel it, or "".
@@ -78,8 +87,8 @@ func (r *listReader) collectMarks(row sheet.Row) (remark string) {
 		if index == r.layout.account || index == r.layout.amount {
 			continue
 		}
-		if hasRedMark(row, index, row.GetCell(r.layout.account).Colours) {
-			r.marks.redRows[index] = append(r.marks.redRows[index], row.Number)
+		if mark := findRedMark(row, index, row.GetCell(r.layout.account).Colours); isRed(mark.colours) {
+			r.marks.redRows[mark] = append(r.marks.redRows[mark], row.Number)
 		}
 		if isBlank(cell) {
 			continue

@@ -174,10 +174,13 @@ func setCellFill(file *excelize.File, cell, rgb string) error {
 	return errors.Join(err, file.SetCellStyle("Week 1", cell, cell, style))
 }
 
-func TestKnownIssueRedCellInAPinkColumnIsPaid(t *testing.T) {
-	knownissue.ExpectFailure(t, checkRowRefused(t, reviseWorkbook(t, buildColouredList(t, "pppp", "E", "E", ""), func(file *excelize.File) error {
+func TestRedCellInAPinkColumnIsRefused(t *testing.T) {
+	data := reviseWorkbook(t, buildColouredList(t, "pppp", "E", "E", ""), func(file *excelize.File) error {
 		return errors.Join(file.SetCellStr("Week 1", "E3", "moved away"), setCellFill(file, "E3", "FF0000"))
-	}), 3))
+	})
+	if err := checkRowRefused(t, data, 3); err != nil {
+		t.Fatal(err)
+	}
 }
 
 func TestKnownIssueColourOfAnEmptyCellIsIgnoredDespiteALegend(t *testing.T) {
