@@ -19,6 +19,7 @@ that one. A country anywhere in the text qualifies a shared name. Refusing every
 **Cost.** 100 kB of data. A list with an exchange rate in its title, or titled "Liberia payout in dollars", needs the header `amount (USD)`. One with a second amount
 column needs `--amount-column`. A peso list in the format `[$$-409]` needs another format.
 
-**Open.** "50 quid each" in a title is ignored. Refusing every unknown word of a title would refuse every title with a location's name.
+**Open.** "50 quid each" in a title is ignored, and so are "Thousands of dollars", "Unit: 1000 USD" and "Paid in local currency"
+(`TestKnownIssueUnlistedScaleOrLocalCurrencyInATitleIsIgnored`; no fix was tried for these three). Refusing every unknown word of a title would refuse every title with a location's name.
 
 **Tests.** `payout/currency_test.go` and `label_test.go`; `TestKnownIssueSlangForACurrencyInATitleIsIgnored` is expected to fail.

@@ -353,3 +353,20 @@ The scripts are in `test/network/testdata`, and `network.TestRealNetworksEndToEn
 | A double click pays twice | Callers pass an idempotency key | `walletweb.TestRepeatedFormPaysOnceAndARepeatNeedsATick` |
 | A resent request gets no answer | It gets the original outcome | `client.TestLongOfflinePeriodKeepsTheOriginalOutcome`, `state.TestCarrierPagesBackToAnOldTransactionAndNoFurther` |
 | Totals overflow | 15-digit totals work, and overflow is refused | `state.TestIssueAndRedeemKeepSupplyWithinLimit`, `payout.TestProblemsNameTheRow` |
+
+## Format 4
+
+All 18 scenarios ran under both schedules at f28d080, beside testers' networks, the simulator and, for `backlog/`, a full CI. The load average reached 180. Ten runs failed.
+
+| run | failure | cause |
+|---|---|---|
+| `disks`, `poisson` | The old disk could not be copied | [A bug of the benchmark](bug-pause-returns-early.md) |
+| `carried-churn`, `poisson` | Two payments stayed unsigned | One [bug](bug-outage-flags.md); the other is unexplained |
+| `layer-loss`, `slotted` | No onion in 48 slots | About 320 phones sent one packet up to 2 s late, at the same instant |
+| `every-action`, `poisson` | One report after 65.5 s | The worker restarted that phone 1.2 s late |
+| `slow-links-large-blocks`, both | Late reports; underfull blocks | The workers were 1.6 and 3.8 s behind |
+| `burst`, `slotted`; `halt-15-min`, `poisson` | 9 and 22 late reports | Probably stalls of the worker; the examples are up to 2.1 s late, at one instant |
+| `burst` and `halt-5-min`, `poisson` | 182 and 1,354 open payments | Both workers accepted no reply for about 200 s while the CI ran, although payments executed. Probably their receiving goroutine lacked CPU time |
+
+As a control, seven of those scenarios ran again under `nice -n -15`, beside the same CI, with unchanged files. All 14 runs passed. That build, 3f1a5a0, also had later fixes, so the
+control is not exact. `halt-15-min` was left out for its length.

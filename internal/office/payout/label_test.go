@@ -112,6 +112,18 @@ func TestKnownIssueSlangForACurrencyInATitleIsIgnored(t *testing.T) {
 	knownissue.ExpectFailure(t, checkRefused(buildTitledList("Week 2, 50 quid each")))
 }
 
+func TestKnownIssueUnlistedScaleOrLocalCurrencyInATitleIsIgnored(t *testing.T) {
+	for _, title := range []string{"Thousands of dollars", "Unit: 1000 USD", "Paid in local currency"} {
+		t.Run(title, func(t *testing.T) {
+			var violation error
+			if result := describeResult(buildTitledList(title), buildOptions("USD")); strings.HasPrefix(result, "total ") {
+				violation = errors.New("the file is accepted with the " + result)
+			}
+			knownissue.ExpectFailure(t, violation)
+		})
+	}
+}
+
 func TestTitleAndFooterBeyondTheirLimitAreRefused(t *testing.T) {
 	const refusal = "the text above and below the list exceeds"
 	longest := strings.Repeat("x", maxMentionTextSize)
