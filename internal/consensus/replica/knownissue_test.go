@@ -140,3 +140,44 @@ func TestKnownIssueAbandonedTransitionOfTheNextHeightNeedsASecondApproval(t *tes
 	n.requireResumed()
 	knownissue.ExpectFailure(t, violation)
 }
+
+// findStopByLateMember starts late, which holds an abandoned chain of blockCount blocks, and returns the failure of observer.
+func (n *testNetwork) findStopByLateMember(late, observer *testNode, blockCount uint64) error {
+	for _, node := range n.nodes {
+		node.isFailureExpected = true
+	}
+	late.start()
+	delete(n.hashes, late.getHeight()) // The start has reported its last block.
+	n.runFor(time.Duration(blockCount) * slotLength)
+	return observer.failure
+}
+
+// The stored approval covers only the restart block that followed it.
+func TestKnownIssueLateMemberOfAnAbandonedChainStopsTheOthersAfterASecondRestart(t *testing.T) {
+	const blockCount = 30
+	n, node := startForkedNetwork(t, blockCount)
+	late := n.nodes[2]
+	late.stop()
+	n.resumeChainOf(node, n.nodes[:2]...)
+	n.approveRestart(n.listRunning()...)
+	n.requireResumed()
+	knownissue.ExpectFailure(t, n.findStopByLateMember(late, node, blockCount))
+}
+
+// An approval after the restart block is refused as complete, and so is not stored.
+func TestKnownIssueLateMemberOfAnAbandonedChainStopsALateApprover(t *testing.T) {
+	const blockCount = 30
+	first, n := startNetwork(t, 7), startNetwork(t, 7)
+	first.runLoadedBlocks(3)
+	holder, late, approver := n.nodes[6], n.nodes[5], n.nodes[4]
+	holder.stop()
+	n.runToHeight(blockCount, time.Hour)
+	holder.fs, n.hashes[3] = first.nodes[6].fs.Clone(), first.hashes[3]
+	late.stop()
+	approver.stop()
+	n.resumeChainOf(holder, n.nodes[:4]...)
+	approver.restartWith(vfs.NewMemory())
+	n.runBlocks(3)
+	_ = approver.ApproveRestartAfterFork(n.now, 4) // A fix may accept or refuse it.
+	knownissue.ExpectFailure(t, n.findStopByLateMember(late, approver, blockCount))
+}

@@ -162,3 +162,45 @@ func TestValidatorKeepsItsVoteKeyWhileItWaitsToJoin(t *testing.T) {
 		n.RequireNoError(err)
 	})
 }
+
+// resumeChainBeforeRemovals removes validators 1 and 2, and stops everybody after runTime. It then follows "After a
+// fork" for validator 3's chain from before the removals, and returns an error unless a block follows.
+func resumeChainBeforeRemovals(t *testing.T, runTime time.Duration) (violation error) {
+	Run(t, 4, func(t *testing.T, n *Network) {
+		indexes := []int{0, 1, 2, 3}
+		getDataPath := func(index int) string { return filepath.Join(n.Validators[index].Directory, node.DataDirectory) }
+		n.WaitForStatus(3, "two blocks", func(status node.Status) bool { return status.Height >= 2 })
+		n.StopValidators(3)
+		backup := filepath.Join(t.TempDir(), "backup")
+		n.RequireNoError(os.CopyFS(backup, os.DirFS(getDataPath(3))))
+		n.StartValidators(3)
+		time.Sleep(time.Minute)
+		n.submitChange(chain.RosterChange{Remove: []string{n.Genesis.Members[1].Name, n.Genesis.Members[2].Name}, Upsert: []chain.Member{n.startCandidate(1)}})
+		time.Sleep(runTime)
+		n.StopValidators(0, 1, 2, 3, 4)
+		for _, index := range indexes {
+			n.RequireNoError(os.RemoveAll(getDataPath(index)))
+		}
+		n.RequireNoError(os.Rename(backup, getDataPath(3)))
+		n.StartValidators(indexes...)
+		time.Sleep(time.Minute)
+		height := n.GetStatus(3).Height + 1
+		for _, index := range indexes {
+			admin := n.GetAdmin(index)
+			admin.AbandonsOtherChain = true
+			violation = errors.Join(violation, admin.ApproveRestart(t.Context(), height))
+		}
+		if time.Sleep(time.Minute); n.GetStatus(3).Height <= height {
+			violation = errors.Join(violation, errors.New("no block follows the approvals"))
+		}
+	})
+	return violation
+}
+
+// A validator cannot tell that its removal is on a chain which the operators will abandon.
+func TestKnownIssueKeysErasedOnAnAbandonedChainPreventTheRecovery(t *testing.T) {
+	if err := resumeChainBeforeRemovals(t, 30*time.Second); err != nil {
+		t.Fatalf("before the erasure the recovery returned %v, expected nil", err)
+	}
+	knownissue.ExpectFailure(t, resumeChainBeforeRemovals(t, 3*time.Minute))
+}

@@ -2,6 +2,7 @@ package mixkey_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -113,6 +114,48 @@ func TestKnownIssueRingThatIsAheadOfTheChainLacksItsPublishedKeys(t *testing.T) 
 	var violation error
 	if slices.Contains(listActiveKeysAfterAbandonedChain(t, 3), chain.Key{}) {
 		violation = errors.New("the validator lacks its published mix key")
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+// countBlocksWithoutActiveKey runs a ring of generation 50 from genesis, and counts the blocks after its fifth epoch in
+// which it lacks its published key. If isReloaded, the ring is rebuilt from the stored seed once, as at a process start.
+func countBlocksWithoutActiveKey(t *testing.T, isReloaded bool) (blockCount int) {
+	const epochBlocks, reloadHeight = 5, 5*5 + 4
+	parameters := chain.GetDefaultParameters("")
+	parameters.MixKeyEpochBlocks = epochBlocks
+	network := chaintest.NewNetwork(t, 3, parameters)
+	stored := mixkey.Seed{Generation: 50, Secret: chain.Key{1}}
+	save := func(seed mixkey.Seed) error { stored = seed; return nil }
+	ring := mixkey.NewRing(stored, save)
+	for height := range uint64(10 * epochBlocks) {
+		if isReloaded && height == reloadHeight {
+			ring = mixkey.NewRing(stored, save)
+		}
+		keys, err := ring.Update(network.Directory, 0, height%epochBlocks)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if len(keys) == 0 && height >= reloadHeight {
+			blockCount++
+		}
+		var actions chain.Actions
+		if key, found := ring.GetPublicKey(network.Directory.Pending.Epoch); found && !network.Directory.Announced.Has(0) {
+			actions.MixKeys = append(actions.MixKeys, network.Announce(t, 0, key))
+		}
+		network.Commit(t, actions)
+	}
+	return blockCount
+}
+
+// A new ring derives keys only up to the pending table's epoch, so it does not find the later ones that it has published.
+func TestKnownIssueReloadedRingThatIsAheadOfTheChainLacksItsPublishedKeys(t *testing.T) {
+	if blockCount := countBlocksWithoutActiveKey(t, false); blockCount > 0 {
+		t.Fatalf("without a reload the ring lacks its key in %d blocks, expected 0", blockCount)
+	}
+	var violation error
+	if blockCount := countBlocksWithoutActiveKey(t, true); blockCount > 0 {
+		violation = fmt.Errorf("after a reload the ring lacks its published key in %d blocks", blockCount)
 	}
 	knownissue.ExpectFailure(t, violation)
 }
