@@ -18,6 +18,10 @@ import (
 // graceBlocks is how long after a rotation the previous key still unwraps packets.
 const graceBlocks = 3
 
+// maxPublishedLead is how many generations a published key can be above the stored seed: the active, next and pending
+// keys follow the previous one. After an abandoned chain those generations exceed the tables' epochs.
+const maxPublishedLead = 3
+
 // Seed is the stored position in the chain of keys.
 type Seed struct {
 	Generation uint32    `json:"generation"`
@@ -66,7 +70,7 @@ func NewRing(seed Seed, save func(Seed) error) *Ring {
 // Update erases the keys that directory has retired, and returns the keys that member id should
 // try on a packet, the active one first. blocksIntoEpoch counts from the last rotation.
 func (r *Ring) Update(directory *chain.Directory, id chain.ValidatorID, blocksIntoEpoch uint64) ([]onion.KeyPair, error) {
-	r.derivePairs(directory.Pending.Epoch)
+	r.derivePairs(max(directory.Pending.Epoch, r.pairs[0].seed.Generation+maxPublishedLead))
 	findKey := func(table chain.MixKeyTable) int {
 		public := table.GetKey(directory.Roster, id)
 		return slices.IndexFunc(r.pairs, func(pair *keyPair) bool { return pair.Public == public })

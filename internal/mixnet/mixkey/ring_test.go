@@ -2,7 +2,6 @@ package mixkey_test
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 
@@ -149,13 +148,11 @@ func countBlocksWithoutActiveKey(t *testing.T, isReloaded bool) (blockCount int)
 }
 
 // A new ring derives keys only up to the pending table's epoch, so it does not find the later ones that it has published.
-func TestKnownIssueReloadedRingThatIsAheadOfTheChainLacksItsPublishedKeys(t *testing.T) {
+func TestReloadedRingThatIsAheadOfTheChainHasItsPublishedKeys(t *testing.T) {
 	if blockCount := countBlocksWithoutActiveKey(t, false); blockCount > 0 {
 		t.Fatalf("without a reload the ring lacks its key in %d blocks, expected 0", blockCount)
 	}
-	var violation error
 	if blockCount := countBlocksWithoutActiveKey(t, true); blockCount > 0 {
-		violation = fmt.Errorf("after a reload the ring lacks its published key in %d blocks", blockCount)
+		t.Fatalf("after a reload the ring lacks its published key in %d blocks, expected 0", blockCount)
 	}
-	knownissue.ExpectFailure(t, violation)
 }
