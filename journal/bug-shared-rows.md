@@ -37,14 +37,9 @@ it adds is now accepted, since it gives no later approval a cover. The test of h
 
 **Open.** `TestKnownIssueRowsThatFormat3DeletedAreForgotten`: the state no longer has them, and a validator that started from a snapshot has no blocks to derive them from.
 
-`TestKnownIssueOfflineApprovalCoversARowThatItsNamedPayoutGainedLater`: covering a named payout only up to its first approval was tried. It passes this test, but then rejects
-an offline weekly file whenever a correction has added one of its households to last week, which is plain use. The two transactions are equal. A fix needs a new input: offline approvers would sign
-the salt of each named payout's latest approval, as for a correction's base.
-
 These have tests too. No fix was tried for them.
 
 | test | what a fix needs |
 |---|---|
 | `TestKnownIssueRowsBeyondTheKeptLimitAreForgotten` | Unbounded state, or rows on disk |
-| `TestKnownIssueOverstatedKnownBlockRepeatsAnIssue` | Its bytes equal those of approvers who saw that block, so no rule of execution can tell them apart. They would sign that block's hash, and the ledger would keep the hashes |
 | `TestKnownIssueOpenIssueOfFormat2ExecutesAfterAnEqualOne` | The amounts that records before format 3 lack, or the rejection of every issue proposed before it |

@@ -175,6 +175,9 @@ func (c *officeSubmitCommand) Run(ctx context.Context) error {
 		if err == nil {
 			result, err = session.SubmitProposal(ctx, proposal)
 		}
+		if err == nil {
+			printKnownBlock(session)
+		}
 		return err
 	})
 	return printResult(result, err)

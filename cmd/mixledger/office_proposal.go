@@ -139,7 +139,7 @@ func (f *approvalFlags) approveProposal(ctx context.Context, proposal *office.Pr
 
 type expiryFlag struct {
 	ValidFor   *time.Duration `placeholder:"168h" help:"Time after which the proposal can no longer execute; a week by default, and at most a year."`
-	KnownBlock uint64         `placeholder:"HEIGHT" help:"For a new proposal without --api: the latest block whose instructions you know, such as that of an equal issue."`
+	KnownBlock string         `placeholder:"HEIGHT-CHECKSUM" help:"For a new proposal without --api: the latest block whose instructions you know, as office submit or payout run printed it."`
 }
 
 func (f *expiryFlag) newProposal(role *optionalAPIFlags, action office.Action) (*office.Proposal, error) {
@@ -147,17 +147,31 @@ func (f *expiryFlag) newProposal(role *optionalAPIFlags, action office.Action) (
 	if validity <= 0 || validity > 366*24*time.Hour {
 		return nil, fmt.Errorf("--valid-for is %v, expected more than 0 and at most a year", validity)
 	}
-	if role.session != nil && f.KnownBlock > max(role.height, action.KnownHeight) {
-		return nil, fmt.Errorf("--known-block is %d, but the latest block is %d; omit it", f.KnownBlock, role.height)
+	knownHeight, err := office.ParseKnownBlock(role.genesis, f.KnownBlock)
+	if err != nil {
+		return nil, err
 	}
-	action.KnownHeight = cmp.Or(f.KnownBlock, action.KnownHeight, role.height)
+	if role.session != nil && knownHeight > max(role.height, action.KnownHeight) {
+		return nil, fmt.Errorf("--known-block is %d, but the latest block is %d; omit it", knownHeight, role.height)
+	}
+	action.KnownHeight = cmp.Or(knownHeight, action.KnownHeight, role.height)
 	return office.NewProposal(role.genesis, action, role.now.Add(validity)), nil
+}
+
+// printKnownBlock prints the value of --known-block for the latest block that session has verified.
+func printKnownBlock(session *office.Office) {
+	fmt.Fprintf(os.Stderr, "Offline approvers who know all instructions up to now pass --known-block %s\n",
+		office.FormatKnownBlock(session.Client.Genesis, session.Client.GetVerifiedHeight()))
 }
 
 // checkLimits refuses an existing proposal that could execute where the flags say that it must not.
 func (f *expiryFlag) checkLimits(role *optionalAPIFlags, proposal *office.Proposal) error {
-	if f.KnownBlock != 0 && f.KnownBlock != proposal.KnownHeight {
-		return fmt.Errorf("--known-block is %d, but the first approver signed block %d; omit it, or make a new proposal", f.KnownBlock, proposal.KnownHeight)
+	knownHeight, err := office.ParseKnownBlock(role.genesis, f.KnownBlock)
+	if err != nil {
+		return err
+	}
+	if knownHeight != 0 && knownHeight != proposal.KnownHeight {
+		return fmt.Errorf("--known-block is %d, but the first approver signed block %d; omit it, or make a new proposal", knownHeight, proposal.KnownHeight)
 	}
 	if f.ValidFor == nil {
 		return nil

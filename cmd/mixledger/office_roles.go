@@ -34,6 +34,7 @@ func (c *roleListCommand) Run(ctx context.Context) error {
 			}
 		}
 		fmt.Fprintf(standardOutput, "Verified in block %d.\n", proof.Block.Header.Height)
+		printKnownBlock(session)
 		return waitError
 	})
 }

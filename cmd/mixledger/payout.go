@@ -246,6 +246,7 @@ func (c *payoutRunCommand) Run(ctx context.Context) error {
 		}
 		totals, err := session.CheckComplete(ctx, c.Name)
 		fmt.Fprintln(os.Stderr, totals)
+		printKnownBlock(session)
 		return err
 	})
 	if report.Outcomes == nil {

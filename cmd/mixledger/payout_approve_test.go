@@ -42,7 +42,7 @@ func TestSecondApproverIsRefusedIfTheirCommandDiffers(t *testing.T) {
 		{payers + correction + " --repeats other", payers, "--repeats"},
 		{payers + correction, payers + " --replaces 4.proposal", ""},
 		{payers + correction + " --from 100008", payers + " --from 100008 --replaces 2.proposal", "--replaces"},
-		{payers, payers + " --known-block 7", "signed block 0"},
+		{payers, payers + " --known-block " + office.FormatKnownBlock(genesis, 7), "signed block 0"},
 	} {
 		const command = "payout approve week.csv --name week --genesis genesis.json --yes --proposal %d.proposal --key %d.key %s"
 		if err := runCommandLine(t, fmt.Sprintf(command, index, 1, step.firstFlags)); err != nil {
@@ -93,8 +93,31 @@ func TestOnlineApproverCannotKnowAFutureBlock(t *testing.T) {
 	role := optionalAPIFlags{session: new(office.Office), height: 7}
 	role.genesis, _, _ = apitest.NewGenesis(2)
 	for _, height := range []uint64{7, 8} {
-		if _, err := (&expiryFlag{KnownBlock: height}).newProposal(&role, office.Action{}); (err == nil) != (height == 7) {
+		if _, err := (&expiryFlag{KnownBlock: office.FormatKnownBlock(role.genesis, height)}).newProposal(&role, office.Action{}); (err == nil) != (height == 7) {
 			t.Errorf("--known-block %d at height 7 gave the error %v", height, err)
 		}
+	}
+}
+
+func TestOfflineApproverCannotOverstateTheKnownBlock(t *testing.T) {
+	t.Chdir(t.TempDir())
+	genesis, _, _ := apitest.NewGenesis(2)
+	otherGenesis, _, _ := apitest.NewGenesis(3)
+	data, err := genesis.Encode()
+	if err := errors.Join(err, os.WriteFile("genesis.json", data, 0o600), keyfile.Write("1.key", apitest.DeriveKey("approver-1"))); err != nil {
+		t.Fatal(err)
+	}
+	const command = "office issue 100008 30 --genesis genesis.json --yes --proposal issue.proposal --key 1.key --known-block "
+	printed := office.FormatKnownBlock(genesis, 7)
+	for _, value := range []string{"8", "8" + printed[1:], "7" + printed, "7-", office.FormatKnownBlock(otherGenesis, 8)} {
+		if err := runCommandLine(t, command+value); !strings.Contains(fmt.Sprint(err), "expected HEIGHT-CHECKSUM") {
+			t.Fatalf("--known-block %s gave the error %v, expected a refusal", value, err)
+		}
+	}
+	if err := runCommandLine(t, command+printed); err != nil {
+		t.Fatal(err)
+	}
+	if proposal, err := office.ReadProposal(genesis, "issue.proposal"); err != nil || proposal.KnownHeight != 7 {
+		t.Errorf("the proposal is %+v with the error %v, expected KnownHeight 7", proposal, err)
 	}
 }

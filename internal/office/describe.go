@@ -113,6 +113,9 @@ func (d *description) addPayout(action Action) {
 	for _, name := range action.listRepeats() {
 		d.addLine("Repeats", "%q: rows that it, or a payout that it repeats, has paid are paid again", name)
 	}
+	if action.Repeats != "" && action.KnownHeight == 0 {
+		d.addLine("Unless", "a correction under a later version than 0.3.0 has added or changed one of those rows; that needs --known-block")
+	}
 	replaced := action.Replaces
 	if replaced == nil {
 		return

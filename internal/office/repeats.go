@@ -136,7 +136,9 @@ func formatRepeatFlags(action Action, uncovered []system.Repeat) string {
 			fmt.Fprintf(&flags, " --repeats NAME (of the payout with id %x)", repeat.ID)
 		}
 	}
-	if isKnownLater {
+	if isKnownLater && action.KnownHeight == 0 {
+		flags.WriteString(", and with --api or --known-block: a correction has added or changed those rows, and this proposal does not show that its approvers knew")
+	} else if isKnownLater {
 		fmt.Fprintf(&flags, "; a correction has added those rows after block %d, on which this proposal is based", action.KnownHeight)
 	}
 	return flags.String()

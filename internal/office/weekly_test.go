@@ -12,11 +12,13 @@ import (
 
 // Each week one household leaves and one joins. Three weeks in four have a correction, a reversal, or a closure after a
 // quarter of the rows. The remainder of that closure names the closed payout, and the next week names the remainder.
+// Only the week after a correction signs a known height.
 func TestWeeklyPayoutsNeedOnlyTheNameOfTheLatestPayout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const weekCount, householdCount, amount = 16, 20, 10
 		network := apitest.Start(t, 1+weekCount+householdCount)
 		office, expectedChanges := connectOffice(network, "approver-2"), map[uint32]int64{}
+		correctionHeights := map[string]uint64{}
 		executeAction := func(action Action) {
 			_, err := office.ReviewAction(t.Context(), action)
 			requireNoError(t, err)
@@ -24,7 +26,7 @@ func TestWeeklyPayoutsNeedOnlyTheNameOfTheLatestPayout(t *testing.T) {
 		}
 		approveRows := func(name, repeats string, rows []payout.Row) {
 			action := NewPayoutAction(name, []uint32{0}, &payout.List{Rows: rows})
-			action.Repeats = repeats
+			action.Repeats, action.KnownHeight = repeats, correctionHeights[repeats]
 			requireNoError(t, office.PrepareCorrection(t.Context(), &action, false))
 			executeAction(action)
 		}
@@ -46,6 +48,7 @@ func TestWeeklyPayoutsNeedOnlyTheNameOfTheLatestPayout(t *testing.T) {
 			case 1:
 				approveRows(name, latestName, rows[:householdCount-1])
 				approveRows(name, "", rows)
+				correctionHeights[name] = office.Client.GetVerifiedHeight()
 			case 3:
 				approveRows(name, latestName, rows)
 				payRows(name, rows[:householdCount/4])

@@ -5,6 +5,7 @@ package office_test
 import (
 	"fmt"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -34,7 +35,7 @@ func (m *machine) startEmptyWallet(name string, number uint32) string {
 // TestEndToEndNothingIsPaidTwice plays mistakes that could pay twice or too little. Each case has its own accounts.
 func TestEndToEndNothingIsPaidTwice(t *testing.T) {
 	t.Parallel()
-	network := startNetwork(t, 6, 24, getFastParameters())
+	network := startNetwork(t, 6, 26, getFastParameters())
 	account := ledger.FormatAccount
 	office := network.runCommand("registrar enrol-key %s --key @registrar", network.runCommand("key show @payer"))
 	network.executeProposal("issue %s 5000", office)
@@ -89,6 +90,22 @@ func TestEndToEndNothingIsPaidTwice(t *testing.T) {
 		requireText(t, m.runCommand("office approve 2027-w02.proposal --key @approver-2 --yes --api="), paid)
 		runPayout(m, "week.csv", "2027-w02")
 		m.requireBalance(account(5), "1100.00")
+	})
+	runCase("offline week after a correction", func(t *testing.T, m *machine) {
+		m.writeRows("first.csv", account(24), 9)
+		m.writeRows("both.csv", account(24), 9, account(25), 9)
+		m.approvePayout("first.csv", "gained", office)
+		m.runCommand("office submit gained.proposal --key @payer")
+		m.approvePayoutWith("--api= --repeats gained", "both.csv", "delayed", office)
+		m.runCommand(approve, "both.csv", "gained", office, "correction.proposal")
+		m.runCommand("office approve correction.proposal --key @approver-2 --yes")
+		m.runCommand("payout run both.csv --name gained --proposal correction.proposal --key @payer")
+		refusal := m.runRefusedCommand("office submit delayed.proposal --key @payer")
+		requireText(t, refusal, account(25), "with --api or --known-block")
+		knownBlockFlag := regexp.MustCompile(`--known-block \d+-\w+`).FindString(refusal)
+		m.approvePayoutWith("--api= --repeats gained "+knownBlockFlag, "both.csv", "informed", office)
+		runPayout(m, "both.csv", "informed")
+		m.requireBalance(account(25), "1018.00")
 	})
 	runCase("files that share single rows", func(t *testing.T, m *machine) {
 		m.writeRows("north.csv", account(20), 9, account(21), 9)

@@ -50,10 +50,6 @@ func TestApprovalMustCoverEveryPayoutWithAnEqualRow(t *testing.T) {
 			{"south", "", buildRows(4, 5, 5, 5, 7, 5), false},
 			{"south", "week", week, true},
 		},
-		"correction gives no later approval a cover": {
-			{"south", "", buildRows(5, 5), true}, {"south", "week", week, true},
-			{"next", "week", week, false}, {"next", "south", week, false}, {"next", "south,week", week, true},
-		},
 		"withdrawal acknowledges no other row": {
 			{"south", "week", buildRows(3, 5, 4, 5, 5, 5, 6, 5), true}, {"south", "", week[2:], true}, {"south", "", week, false},
 		},
@@ -69,6 +65,15 @@ func TestApprovalMustCoverEveryPayoutWithAnEqualRow(t *testing.T) {
 				f.requireSteps(isOffline, steps...)
 			})
 		}
+	}
+}
+
+func TestCorrectionGivesNoLaterApprovalACover(t *testing.T) {
+	for _, isOffline := range []bool{false, true} {
+		f, week := newFixture(t, 9, 1000), buildRows(1, 5, 2, 5, 3, 5, 4, 5)
+		f.requireSteps(isOffline,
+			approvalStep{"week", "", week, true}, approvalStep{"south", "", buildRows(5, 5), true}, approvalStep{"south", "week", week, true},
+			approvalStep{"next", "week", week, false}, approvalStep{"next", "south", week, false}, approvalStep{"next", "south,week", week, !isOffline})
 	}
 }
 
@@ -199,4 +204,15 @@ func TestEveryPaidRowIsRecognisedAfter256Closures(t *testing.T) {
 	}
 	f.requireSteps(false, approvalStep{"final", "", rows[20:], false}, approvalStep{"final", "first", paid, false},
 		approvalStep{"remainder", "", unpaid, true}, approvalStep{"third", "second", paid, true})
+}
+
+func TestOfflineApprovalCoversNoRowThatItsNamedPayoutGainedLater(t *testing.T) {
+	f, rows := newFixture(t, 3, 100), buildRows(1, 5, 2, 5)
+	f.requireSteps(false, approvalStep{"week", "", rows[:1], true})
+	delayed := f.signApproval(approval{name: "next", repeats: "week", payers: []uint32{0}, rows: rows, isOffline: true})
+	f.requireSteps(false, approvalStep{"week", "", rows, true})
+	f.commitBlock(delayed...)
+	requireNoError(t, f.findDoublePayment("week", "next", 2, 5))
+	f.requireSteps(false, approvalStep{"next", "week", rows, true})
+	f.requireSteps(true, approvalStep{"third", "next", rows, true})
 }

@@ -39,18 +39,6 @@ func TestKnownIssuePayerOfAnUnfundedPayoutSendsASupersededRowAlone(t *testing.T)
 	knownissue.ExpectFailure(t, f.findConfirmation(f.signPayment(0, buildRows(2, 60)...)))
 }
 
-// KnownHeight is a number, so offline approvers can sign that of a block which does not exist yet.
-func TestKnownIssueOverstatedKnownBlockRepeatsAnIssue(t *testing.T) {
-	f, issue := newFixture(t, 1, 0), buildIssue(30, distantSlot)
-	f.commitBlock()
-	first, control := f.signOnline(issue), f.signOnline(issue)
-	issue.KnownHeight = f.state.GetSummary().Height + 1
-	overstated := f.signUnsigned(issue)
-	f.requireOutcomes(first, ledger.OutcomeConfirmed)
-	f.requireOutcomes(control, ledger.OutcomeRepeatsEarlier)
-	knownissue.ExpectFailure(t, f.findConfirmation(overstated))
-}
-
 // The office records of formats 1 and 2 have no amount.
 func TestKnownIssueOpenIssueOfFormat2ExecutesAfterAnEqualOne(t *testing.T) {
 	f, issue := newFormatFixture(t, chain.Format2, 1, 0), buildIssue(30, distantSlot)
@@ -64,16 +52,6 @@ func TestKnownIssueOpenIssueOfFormat2ExecutesAfterAnEqualOne(t *testing.T) {
 func (f *fixture) findDoublePayment(firstName, secondName string, row ...uint64) error {
 	f.requireOutcomes(f.signRelease(firstName, 0, row...), ledger.OutcomeConfirmed)
 	return f.findConfirmation(f.signRelease(secondName, 0, row...))
-}
-
-// TestApprovalCoversNoRowThatItsNamedPayoutGainedLater has the same steps with a known height.
-func TestKnownIssueOfflineApprovalCoversARowThatItsNamedPayoutGainedLater(t *testing.T) {
-	f, rows := newFixture(t, 3, 100), buildRows(1, 5, 2, 5)
-	f.requireSteps(false, approvalStep{"week", "", rows[:1], true})
-	delayed := f.signApproval(approval{name: "next", repeats: "week", payers: []uint32{0}, rows: rows, isOffline: true})
-	f.requireSteps(false, approvalStep{"week", "", rows, true})
-	f.commitBlock(delayed...)
-	knownissue.ExpectFailure(t, f.findDoublePayment("week", "next", 2, 5))
 }
 
 // TestNameOfAFormat3PayoutCoversNoUnrelatedEarlierOne has the same steps without the deletion.

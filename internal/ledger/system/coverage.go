@@ -2,7 +2,6 @@ package system
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -47,8 +46,8 @@ func (c *coverage) listLatestFirst() []ledger.PayoutID {
 	return ids
 }
 
-// addNamed covers the payout with namedID for approvers who saw knownHeight. Without one they agree to all its rows, and
-// to the rows that the payouts which it covers had at its first approval.
+// addNamed covers the payout with namedID for approvers who saw knownHeight. Without one, its name shows only that
+// they knew the block of its first approval.
 func (c *coverage) addNamed(namedID ledger.PayoutID, knownHeight uint64) {
 	named := c.payouts[namedID]
 	if !named.IsApproved() {
@@ -67,9 +66,6 @@ func (c *coverage) addNamed(namedID ledger.PayoutID, knownHeight uint64) {
 				visited[repeatedID], pending = true, append(pending, repeatedID)
 			}
 		}
-	}
-	if knownHeight == 0 {
-		c.heights[namedID] = math.MaxUint64
 	}
 }
 
