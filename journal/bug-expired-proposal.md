@@ -12,3 +12,11 @@ So did two equal issues around a short halt, with every clock right.
 **Cost.** A proposal that expires in a block's slot is rejected one block later. An offline issue that equals any earlier one needs `--known-block`.
 
 **Tests.** internal/consensus/replica/expiry_test.go, `TestExpiryOutlastsAStepBackAndSparesLaterProposals`, `TestOneOfTwoOpenIssuesExecutesWhateverTheSlots`.
+
+## An open issue of 0.2.0 executed after an equal one
+
+**Found by** a language-model tester. Records before format 3 have no amount, so the ledger compared none of them.
+
+**Fix.** It cannot know, so it rejects (outcome 33): a proposal without a known height or a repeat slot may precede any such record. An offline issue of format 4 has the same bytes, and needs `--known-block` there.
+
+**Test.** `TestOpenIssueOfFormat2DoesNotExecuteAfterAnEqualOne`. `TestEndToEndUpgradeUnderLoad` expected the open issue of 0.1.0 and 0.2.0 to execute. It now requires the rejection, proposes it again, and checks the same balances.

@@ -42,4 +42,3 @@ These have tests too. No fix was tried for them.
 | test | what a fix needs |
 |---|---|
 | `TestKnownIssueRowsBeyondTheKeptLimitAreForgotten` | Unbounded state, or rows on disk |
-| `TestKnownIssueOpenIssueOfFormat2ExecutesAfterAnEqualOne` | The amounts that records before format 3 lack, or the rejection of every issue proposed before it |

@@ -24,6 +24,7 @@ block of format 4 sets it. test/upgrade runs from all three releases, and throug
 | A later row at another amount is covered if a named payout pays its account | [Week before last](bug-week-before-last.md) |
 | The salt of a payout's latest approval, which an offline correction signs in first byte 59; the heights of restored roles (outcome 32) | [Delayed instructions](bug-delayed-instructions.md) |
 | Outcome 28 | [Already paid](bug-already-paid-amount.md) |
+| Outcome 33 | [Equal issues](bug-expired-proposal.md) |
 | A mix key announcement also signs the mix key of its roster entry | A replayed one restored a replaced key |
 | Durations of at most two years | [Parameters](bug-parameter-limits.md) |
 | Order IDs, with first bytes 12 and 13, section `0xa2` and outcome 44; a known count in every part of a list, with first bytes 14 and 15; row records | [Copies paid twice](bug-copies-pay-twice.md) |

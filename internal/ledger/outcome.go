@@ -49,6 +49,7 @@ const (
 	OutcomeUnknownBlock
 	OutcomeRevokedPayer
 	OutcomeRolesChanged
+	OutcomeMayRepeat
 )
 
 // Outcomes of a Part. No row with one of them moves money.
@@ -104,6 +105,7 @@ var outcomeReasons = [...]string{
 	OutcomeUnknownBlock:      "it names a block that did not exist yet",
 	OutcomeRevokedPayer:      "it would return money to an account that a revoked payer can spend from",
 	OutcomeRolesChanged:      "a key has lost a role, possibly after this was signed; sign it again, with --api or --known-block",
+	OutcomeMayRepeat:         "it may repeat one of version 0.2.0 or earlier, whose amount the ledger did not keep",
 }
 
 // IsFirstExecution reports whether the row's own transaction paid or rejected it.

@@ -78,7 +78,7 @@ func (p *Proposal) Describe(genesis *chain.Genesis) string {
 	}
 	switch {
 	case p.changesSupply() && p.KnownHeight == 0 && p.RepeatSlot == 0:
-		d.addLine("Unless", "an equal one has executed under version 0.3.0 or later")
+		d.addLine("Unless", "an equal one has executed under version 0.3.0 or later, or one of any amount may have under an earlier version")
 	case p.changesSupply() && p.KnownHeight == 0: // RepeatSlot alone decides about the records of format 3.
 		d.addLine("Unless", "an equal one has executed under a later version than 0.3.0")
 	case p.changesSupply():

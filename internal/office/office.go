@@ -297,6 +297,8 @@ func (o *Office) findWholeRejection(ctx context.Context, action Action, outcomes
 			return fmt.Errorf("%v; %s", outcome, getRepeatRemedy(action.Kind))
 		case outcome == ledger.OutcomeRepeatsEarlier:
 			return fmt.Errorf("%v; %s", outcome, getRepeatRemedy(action.Kind))
+		case outcome == ledger.OutcomeMayRepeat:
+			return fmt.Errorf("%v; check mixledger export account, and if it is still due, make a new proposal with --api or --known-block", outcome)
 		case outcome == ledger.OutcomeInsufficientFunds && action.Kind == ledger.KindFundPayout:
 			return fmt.Errorf("account %s cannot fund the unpaid rows; fund it, and approve the file in a new proposal",
 				ledger.FormatAccount(action.Account))

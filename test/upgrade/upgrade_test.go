@@ -253,7 +253,14 @@ func upgradeUnderLoad(t *testing.T, s *site, old release) {
 	s.runCommand("wallet pay %s 12.50 --id early --wallet dia", p.accounts["ada"])
 	_, _ = s.tryCommand("wallet pay-list week.csv --payout week --id week --wallet dia") // The ledger skips the paid row.
 	p.recordPayment("dia", "cem", "week", 20_00)
-	s.executeProposal("open.proposal")
+	if old.format < chain.Format3 { // The earlier issues left no amounts, so this one must be signed again.
+		s.runCommand("office approve open.proposal --key second.key --yes")
+		s.requireRefusal("whose amount the ledger did not keep", "office submit open.proposal --key registrar.key")
+		s.runCommand("office issue %s 5 --proposal renewed.proposal --key first.key --yes", p.accounts["cem"])
+		s.executeProposal("renewed.proposal")
+	} else {
+		s.executeProposal("open.proposal")
+	}
 	p.balances["cem"] += 5_00
 	s.runCommand("wallet pay %s 3 --id late --wallet ada", p.accounts["dia"])
 	p.recordPayment("ada", "dia", "late", 3_00)

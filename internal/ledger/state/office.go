@@ -109,6 +109,10 @@ func (e officeExecutor) changeSupply(executeRow func(ledger.Output) ledger.Outco
 		e.outcomes = contents.RepeatOutcome(ledger.OutcomeRepeatsEarlier)
 		return system.Transfer{}
 	}
+	if e.summary.Format >= chain.Format4 && system.MayRepeatFormat2(contents, e.state.officeLog) {
+		e.outcomes = contents.RepeatOutcome(ledger.OutcomeMayRepeat)
+		return system.Transfer{}
+	}
 	for _, output := range contents.Outputs {
 		e.outcomes = append(e.outcomes, executeRow(output))
 	}

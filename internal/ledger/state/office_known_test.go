@@ -39,15 +39,6 @@ func TestKnownIssuePayerOfAnUnfundedPayoutSendsASupersededRowAlone(t *testing.T)
 	knownissue.ExpectFailure(t, f.findConfirmation(f.signPayment(0, buildRows(2, 60)...)))
 }
 
-// The office records of formats 1 and 2 have no amount.
-func TestKnownIssueOpenIssueOfFormat2ExecutesAfterAnEqualOne(t *testing.T) {
-	f, issue := newFormatFixture(t, chain.Format2, 1, 0), buildIssue(30, distantSlot)
-	first, second := f.signUnsigned(issue), f.signUnsigned(issue)
-	f.requireOutcomes(first, ledger.OutcomeConfirmed)
-	f.setParent(1000, chain.Protocol{})
-	knownissue.ExpectFailure(t, f.findConfirmation(second))
-}
-
 // findDoublePayment pays row under the payout with firstName, and returns an error if secondName then pays it too.
 func (f *fixture) findDoublePayment(firstName, secondName string, row ...uint64) error {
 	f.requireOutcomes(f.signRelease(firstName, 0, row...), ledger.OutcomeConfirmed)

@@ -337,10 +337,10 @@ func TestFormat1OfficeStateIsConverted(t *testing.T) {
 	_, transactions := f.signRevision(system.ComputeApprovalDigest([]uint32{0}, buildRows(1, 5, 2, 6)), []uint32{0}, buildRows(1, 4))
 	f.requireOutcomes(transactions[0], ledger.OutcomeConfirmed)
 
-	issue := ledger.UnsignedTransaction{Kind: ledger.KindIssue, Outputs: buildRows(0, 1)}
-	f.requireOutcomes(f.signUnsigned(issue), ledger.OutcomeConfirmed)
+	closure := ledger.UnsignedTransaction{Kind: ledger.KindClosePayout}
+	f.requireOutcomes(f.signUnsigned(closure), ledger.OutcomeConfirmed)
 	f.setParent(distantSlot, chain.Protocol{})
 	f.commitBlock()
 	f.commitBlock()
-	f.requireOutcomes(f.signUnsigned(issue), ledger.OutcomeExpired)
+	f.requireOutcomes(f.signUnsigned(closure), ledger.OutcomeExpired)
 }

@@ -299,3 +299,28 @@ func TestOfflineApprovalsRepeatAWeeklyPayout(t *testing.T) {
 		f.requireApproval(week, ledger.OutcomeConfirmed) // A correction.
 	}
 }
+
+// The office records of formats 1 and 2 have no amount.
+func TestOpenIssueOfFormat2DoesNotExecuteAfterAnEqualOne(t *testing.T) {
+	for _, format := range []chain.Format{chain.Format1, chain.Format2} {
+		for _, kind := range []ledger.Kind{ledger.KindIssue, ledger.KindRedeem} {
+			f, contents := newFormatFixture(t, format, 1, 100), ledger.UnsignedTransaction{Kind: kind, Outputs: buildRows(0, 30)}
+			first, second := f.signUnsigned(contents), f.signUnsigned(contents)
+			f.requireOutcomes(first, ledger.OutcomeConfirmed)
+			f.setParent(1000, chain.Protocol{})
+			f.requireOutcomes(second, ledger.OutcomeMayRepeat)
+			f.reloadSnapshot()
+			contents.ExpirySlot = distantSlot
+			f.requireOutcomes(f.signUnsigned(contents), ledger.OutcomeMayRepeat)
+			f.requireOutcomes(f.signOnline(contents), ledger.OutcomeConfirmed)
+		}
+	}
+}
+
+func TestOpenIssueOfFormat2ExecutesIfNoIssueWasConfirmed(t *testing.T) {
+	f := newFormatFixture(t, chain.Format2, 1, 100)
+	f.requireOutcomes(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindRedeem, Outputs: buildRows(0, 30)}), ledger.OutcomeConfirmed)
+	f.requireOutcomes(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindIssue, Outputs: buildRows(9, 30)}), ledger.OutcomeUnknownAccount)
+	f.setParent(1000, chain.Protocol{})
+	f.requireOutcomes(f.signUnsigned(buildIssue(30, distantSlot)), ledger.OutcomeConfirmed)
+}

@@ -59,5 +59,14 @@ func (e *Editor) IsUnacknowledged(record *Record, contents *ledger.UnsignedTrans
 	return record.Height >= e.protocol.FormatHeight || record.MayFollow(contents.RepeatSlot, e.protocol.FormatHeight-2, e.next.upgradeSlot)
 }
 
+// MayRepeatFormat2 reports whether contents, an issue or a redemption, may have been signed before an equal one of
+// format 1 or 2. Those records have no amount, and in format 1 no kind. log is the office log.
+func MayRepeatFormat2(contents *ledger.UnsignedTransaction, log []Record) bool {
+	// A KnownHeight or a RepeatSlot shows that it was signed in a later format.
+	return contents.KnownHeight == 0 && contents.RepeatSlot == 0 && slices.ContainsFunc(log, func(record Record) bool {
+		return !record.HasOutcomes() || record.Kind == contents.Kind && record.Slot == 0 && record.Outcomes.HasConfirmedRow()
+	})
+}
+
 // GetParentSlot returns the slot of the previous block.
 func (e *Editor) GetParentSlot() uint64 { return e.next.recentSlots[0] }
