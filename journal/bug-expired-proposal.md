@@ -20,3 +20,13 @@ So did two equal issues around a short halt, with every clock right.
 **Fix.** It cannot know, so it rejects (outcome 33): a proposal without a known height or a repeat slot may precede any such record. An offline issue of format 4 has the same bytes, and needs `--known-block` there.
 
 **Test.** `TestOpenIssueOfFormat2DoesNotExecuteAfterAnEqualOne`. `TestEndToEndUpgradeUnderLoad` expected the open issue of 0.1.0 and 0.2.0 to execute. It now requires the rejection, proposes it again, and checks the same balances.
+
+## A step back after a long halt revived a proposal
+
+**Found** by reading the rule that remembered a jump of over an hour only slowly, since it might be wrong clocks.
+
+**Fix.** That guess is deleted: an expiry that any certified block from the known height on has reached stays reached.
+
+**Cost.** A brief forward jump of most clocks voids the open proposals whose expiry it passes. The rejection says how to sign again.
+
+**Test.** `TestStepBackAfterALongHaltRevivesNoProposal`. It replaces `TestBriefJumpForwardVoidsNoProposal`, which required the opposite outcome for the same blocks.

@@ -41,10 +41,10 @@ block of format 4 sets it. test/upgrade runs from all three releases, and throug
 | The slot as an input of execution | It would have to be fixed with the plan, before the hand-offs, and could then be untimely |
 | The parent's slot | Leaves the first block after a halt |
 | The highest slot ever | One forward jump of a majority's clocks voids every proposal until real time catches up |
-| The highest slot from the known height on, and a validity rule for the block's own slot | Landed first. A language-model tester set three clocks 15 days ahead for 6 s, which voided every open proposal and a week of offline ones |
-| **The same, but a jump of over 360 slots is remembered only at 2 slots a block** | Chosen. The state keeps one pair per step back that time has not yet made up |
+| **The highest slot from the known height on, and a validity rule for the block's own slot** | Chosen. The state keeps one pair per step back that time has not yet made up. A language-model tester set three clocks 15 days ahead for 6 s, which voided every open proposal, and later offline ones without `--known-block` |
+| The same, but a jump of over 360 slots is remembered only at 2 slots a block | Landed for that tester's case, and withdrawn: it revived a proposal that had expired in a long halt |
 
-A long halt that is soon followed by a step back gives the same blocks as that tester's case, so no rule gets both right: `TestKnownIssueStepBackAfterALongHaltRevivesAProposal`.
+A long halt that is soon followed by a step back gives the same blocks as that tester's case, so no rule gets both right. A rejection costs two signatures, and an execution moves money.
 
 A block that was built before the expiry can still be committed after it, if a halt falls between the two. Its certified time precedes the expiry, and no rule can withdraw a locked block.
 

@@ -280,7 +280,9 @@ func (o *Office) submitProposal(
 func (o *Office) findWholeRejection(ctx context.Context, action Action, outcomes []ledger.Outcome) error {
 	for _, outcome := range outcomes {
 		switch {
-		case outcome == ledger.OutcomeExpired || outcome == ledger.OutcomePayoutClosed || outcome == ledger.OutcomeUnknownBlock || outcome == ledger.OutcomeRolesChanged:
+		case outcome == ledger.OutcomeExpired:
+			return fmt.Errorf("%v; make a new one, with --api or --known-block if the network's time has been ahead", outcome)
+		case outcome == ledger.OutcomePayoutClosed || outcome == ledger.OutcomeUnknownBlock || outcome == ledger.OutcomeRolesChanged:
 			return errors.New(outcome.String())
 		case outcome == ledger.OutcomeRevokedPayer && action.Kind == ledger.KindReversePayout:
 			return fmt.Errorf("%v; make a new proposal that names another account with --to", outcome)

@@ -9,10 +9,6 @@ import (
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
-// A slot more than maxSlotStep above every earlier one follows a long halt, or clocks that are briefly wrong. Only time
-// tells which, so the slot that the ledger remembers approaches it by catchUpSlotStep in each block.
-const maxSlotStep, catchUpSlotStep = 360, 2
-
 // slotPeak is a block whose slot no later block has reached. While slots ascend, only the last block is one.
 type slotPeak struct{ height, slot uint64 }
 
@@ -28,14 +24,12 @@ func (e *Editor) recordParent(slot uint64) {
 		copy(e.next.recentSlots[1:], e.next.recentSlots[:])
 		e.next.recentSlots[0] = slot
 	}
-	peaks := e.next.slotPeaks
-	switch {
-	case e.protocol.Format < chain.Format4:
+	if e.protocol.Format < chain.Format4 {
 		return
-	case len(peaks) == 0:
+	}
+	peaks := e.next.slotPeaks
+	if len(peaks) == 0 {
 		e.next.upgradeSlot = slot
-	case peaks[0].height > 0 && slot > peaks[0].slot+maxSlotStep:
-		slot = peaks[0].slot + catchUpSlotStep
 	}
 	higher := slices.DeleteFunc(slices.Clone(peaks), func(peak slotPeak) bool { return peak.slot <= slot })
 	e.next.slotPeaks = slices.Concat(higher, []slotPeak{{e.height - 1, slot}})
@@ -52,7 +46,7 @@ func (e *Editor) GetExpirySlot(contents *ledger.UnsignedTransaction) uint64 {
 	return math.MaxUint64
 }
 
-// IsExpired reports whether the parent, or a remembered slot from the KnownHeight of contents on, has reached its expiry.
+// IsExpired reports whether the parent, or any block from the KnownHeight of contents on, has reached its expiry.
 // So a step back in time revives no proposal.
 func (e *Editor) IsExpired(contents *ledger.UnsignedTransaction) bool {
 	expirySlot := e.GetExpirySlot(contents)
