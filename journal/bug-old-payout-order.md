@@ -20,9 +20,16 @@ that shares a row with it, or with the last one so found, which is what would ha
 **Tests.** `TestCorrectionDoesNotMakeAFormat1PayoutTheLatest`, `TestRejectedApprovalDoesNotMakeAFormat2PayoutEarlier`, `TestNameOfAFormat3PayoutCoversNoUnrelatedEarlierOne`
 (the former expected failure) and `TestNameOfAFormat3PayoutCoversItsWholeSeries`.
 
-**Open.** The state lacks the evidence for both, and a validator that started from a snapshot has no blocks to derive it from.
+## The remaining guesses
 
-| test | what is missing |
-|---|---|
-| `TestKnownIssueNameOfADeletedFormat3PayoutCoversAnUnrelatedEarlierOne` | The deleted rows |
-| `TestKnownIssueOrderOfFormat1PayoutsIsUnknown` | Records of format 1 name no payout, and one of format 2 is the same for a correction, a first approval, and the start of one that was never completed |
+Two guesses stayed, and each let a row be paid again. An old name covered every earlier old payout if either had lost its pages. And a payout was as old as its first record, although records of format 1 name
+no payout, and one of format 2 is the same for a correction, a first approval and the start of one that was never completed.
+
+**Fix.** A name covers only what the state proves. A payout's age is a range of records, and it is earlier than another only if the ranges do not overlap. Before pages are deleted, the names that they
+show are stored, so a weekly series stays covered without a guess.
+
+**Cost.** Where the order is unknown, the first file after the upgrade names each payout that it repeats. On a network that began with 0.1.0, that is every one from before 0.3.0, unless a payout of 0.3.0 covers them.
+The deletion of an old payout compares its rows with those of each other old one up to twice (not measured).
+
+**Tests.** `TestNameOfADeletedFormat3PayoutCoversNoUnrelatedEarlierOne` and `TestNameOfAPayoutOfUnknownAgeCoversNoOther` (the former expected failures),
+`TestIncompleteApprovalDoesNotMakeAFormat2PayoutEarlier` and `TestNameOfAFormat3PayoutCoversItsSeriesAfterADeletion`.

@@ -21,7 +21,7 @@ the replay of format 3; the six days, the sample and the special cases of correc
 | option | why not |
 |---|---|
 | Name the latest payout of each row | A household that was absent for a while needs an old name, which offline approvers cannot know |
-| A name covers every earlier payout | That is the second symptom. It applies only among payouts from before format 4 whose rows are deleted ([old payouts](bug-old-payout-order.md)) |
+| A name covers every earlier payout | That is the second symptom; see also [old payouts](bug-old-payout-order.md) |
 | A correction's names cover others too | Last week's correction names this week, and last week's name would then cover a second copy of this week |
 | Compare accounts, whatever the amount | Every payout after the first would need the flag. It applies only if the two files have an equal row, since format 3 caught a closed payout's file with one amount changed |
 | One height per payout in place of one per corrected row | Any correction of last week would void this week's open proposal |

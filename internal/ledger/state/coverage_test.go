@@ -216,3 +216,65 @@ func TestOfflineApprovalCoversNoRowThatItsNamedPayoutGainedLater(t *testing.T) {
 	f.requireSteps(false, approvalStep{"next", "week", rows, true})
 	f.requireSteps(true, approvalStep{"third", "next", rows, true})
 }
+
+// TestNameOfAFormat3PayoutCoversNoUnrelatedEarlierOne has the same steps without the deletion.
+func TestNameOfADeletedFormat3PayoutCoversNoUnrelatedEarlierOne(t *testing.T) {
+	f, rows := newFormatFixture(t, chain.Format3, 3, 1000), buildRows(1, 5, 2, 5)
+	f.requireSteps(false, approvalStep{"north", "", rows[:1], true}, approvalStep{"south", "", rows[1:], true})
+	f.setParent(1000, chain.Protocol{})
+	f.requireOutcomes(f.signClosure("south"), ledger.OutcomeConfirmed)
+	f.close256Payouts()
+	f.commitBlock(f.signApproval(approval{name: "next", repeats: "south", payers: []uint32{0}, rows: rows})...)
+	requireNoError(t, f.findDoublePayment("north", "next", 1, 5))
+}
+
+// The records show the same for a correction of format 2 as for a first approval, and name no payout in format 1.
+func TestNameOfAPayoutOfUnknownAgeCoversNoOther(t *testing.T) {
+	for _, format := range []chain.Format{chain.Format1, chain.Format2} {
+		t.Run(fmt.Sprint(format), func(t *testing.T) {
+			f, rows := newFormatFixture(t, chain.Format1, 3, 100), buildRows(1, 5)
+			f.commitBlock(f.signOldApproval(ledger.KindApprovePayout, "first", rows))
+			f.setParent(500, chain.Protocol{Format: format})
+			f.commitBlock(f.signOldApproval(ledger.KindApprovePayout, "second", rows))
+			f.requireOutcomes(f.signOldApproval(ledger.KindApprovePayout, "first", buildRows(2, 5)), ledger.OutcomeConfirmed)
+			f.setParent(1000, chain.Protocol{})
+			f.commitBlock(f.signApproval(approval{name: "copy", repeats: "first", payers: []uint32{0}, rows: rows})...)
+			requireNoError(t, f.findDoublePayment("second", "copy", 1, 5))
+			f.requireSteps(false, approvalStep{"third", "first,second", rows, true}, approvalStep{"fourth", "third", rows, true})
+		})
+	}
+}
+
+// The first record of "second" belongs to an approval that is never completed.
+func TestIncompleteApprovalDoesNotMakeAFormat2PayoutEarlier(t *testing.T) {
+	f, rows := newFormatFixture(t, chain.Format2, 3, 100), buildRows(1, 5)
+	f.requireOutcomes(f.signUnsigned(ledger.UnsignedTransaction{
+		Kind: ledger.KindRevisePayout, ExpirySlot: distantSlot, Payout: ledger.DerivePayoutID("second"), Payers: []uint32{0}, Outputs: rows,
+		Revision: &ledger.Revision{Name: "second", TransactionCount: 2},
+	}), ledger.OutcomeConfirmed)
+	for _, name := range []string{"first", "second"} {
+		f.requireOutcomes(f.signOldApproval(ledger.KindRevisePayout, name, rows), ledger.OutcomeConfirmed)
+	}
+	f.setParent(1000, chain.Protocol{})
+	f.requireSteps(false, approvalStep{"copy", "first", rows, false}, approvalStep{"third", "first,second", rows, true})
+}
+
+// Each week shares one row with the next. The household of account 1 returns after the pages of closedNames are deleted.
+func TestNameOfAFormat3PayoutCoversItsSeriesAfterADeletion(t *testing.T) {
+	for _, closedNames := range [][]string{{"1"}, {"2"}, {"3"}, {"1", "2", "3"}, {"3", "2", "1"}, {"2", "1"}} {
+		t.Run(fmt.Sprint(closedNames), func(t *testing.T) {
+			f := newFormatFixture(t, chain.Format3, 6, 1000)
+			for week := uint64(1); week <= 3; week++ {
+				f.requireSteps(false, approvalStep{fmt.Sprint(week), "", buildRows(week, 5, week+1, 5), true})
+				f.commitBlock(f.signRelease(fmt.Sprint(week), 0, week, 5, week+1, 5))
+			}
+			f.setParent(1000, chain.Protocol{})
+			f.requireSteps(false, approvalStep{"4", "3", buildRows(4, 5, 5, 5), true})
+			for _, name := range closedNames {
+				f.requireOutcomes(f.signClosure(name), ledger.OutcomeConfirmed)
+			}
+			f.close256Payouts()
+			f.requireSteps(false, approvalStep{"5", "", buildRows(1, 5), false}, approvalStep{"5", "4", buildRows(1, 5, 2, 5, 3, 5, 4, 5), true})
+		})
+	}
+}

@@ -212,14 +212,14 @@ func (s *State) FindRepeats(id ledger.PayoutID, rows *Payout, signed Acknowledge
 // findRepeats takes the rows that the payout with ownID is to have. Without includesCovered, it returns only the
 // latest payout that is not covered, and counts no rows.
 func (s *State) findRepeats(ownID ledger.PayoutID, rows *Payout, signed Acknowledgement, log []Record, includesCovered bool) (repeats []Repeat) {
-	present, covered := cmp.Or(s.Payouts[ownID], new(Payout)), s.newCoverage(log)
-	completed := &coverage{payouts: covered.payouts, numbers: covered.numbers, heights: make(map[ledger.PayoutID]uint64)}
+	present, order := cmp.Or(s.Payouts[ownID], new(Payout)), s.newApprovalOrder(log)
+	covered, completed := newCoverage(order), newCoverage(order)
 	for _, id := range signed.Repeats {
 		if id != ownID {
 			covered.addNamed(id, signed.KnownHeight)
 		}
 	}
-	ids := slices.DeleteFunc(covered.listLatestFirst(), func(id ledger.PayoutID) bool { return id == ownID })
+	ids := slices.DeleteFunc(slices.Clone(order.latestFirst), func(id ledger.PayoutID) bool { return id == ownID })
 	var isCounted []bool
 	if includesCovered {
 		isCounted = make([]bool, ledger.MaxAccounts)

@@ -33,7 +33,7 @@ func TestEarliestPayoutLosesItsKeptRowsBeyondTheLimit(t *testing.T) {
 	}
 	editor := state.NewEditor(&chain.Protocol{Format: chain.Format4}, 1, 0)
 	editor.editPayout(ledger.PayoutID{2}).setRow(1, PayoutRow{Amount: 5, Paid: true})
-	editor.keepPaidRows(ledger.PayoutID{2}, nil)
+	editor.keepPaidRows(ledger.PayoutID{2}, editor.next.newApprovalOrder(nil))
 	for index, expected := range []int{0, maxKeptRows - 2, 1} {
 		if actual := len(editor.GetPayout(ledger.PayoutID{byte(index)}).keptRows); actual != expected {
 			t.Errorf("payout index %d keeps %d rows, expected %d", index, actual, expected)
@@ -57,7 +57,7 @@ func TestKnownIssueRowsBeyondTheKeptLimitAreForgotten(t *testing.T) {
 	}
 	editor := state.NewEditor(&chain.Protocol{Format: chain.Format4}, 1, 0)
 	editor.editPayout(ledger.PayoutID{2}).setRow(2, PayoutRow{Amount: 5, Paid: true})
-	editor.keepPaidRows(ledger.PayoutID{2}, nil)
+	editor.keepPaidRows(ledger.PayoutID{2}, editor.next.newApprovalOrder(nil))
 	var violation error
 	if !isRecognised(editor.Finish(Supply{})) {
 		violation = errors.New("an approval with a paid row repeats no payout")

@@ -43,7 +43,7 @@ func (s *State) becomesRepetition(payout, rows *Payout, repeatedIDs []ledger.Pay
 	return false
 }
 
-// getFormat3ApprovalNumber is getApprovalNumber, but also counts a rejected approval and a correction.
+// getFormat3ApprovalNumber orders the payouts by their first records of any approval, even a rejected one or a correction.
 func (s *State) getFormat3ApprovalNumber(id ledger.PayoutID, log []Record) uint64 {
 	if payout := s.Payouts[id]; payout.IsFunded() {
 		return payout.ApprovalNumber

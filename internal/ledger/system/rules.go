@@ -98,7 +98,9 @@ func (e *Editor) evictClosedRows(log []Record) {
 		oldest := e.editPayout(ids[0])
 		pageCount -= len(oldest.pages)
 		if e.protocol.Format >= chain.Format4 {
-			e.keepPaidRows(ids[0], log)
+			order := e.next.newApprovalOrder(log)
+			e.storeInferredNames(ids[0], order)
+			e.keepPaidRows(ids[0], order)
 		}
 		oldest.deleteRows()
 	}
@@ -107,8 +109,8 @@ func (e *Editor) evictClosedRows(log []Record) {
 // keepPaidRows stores the paid rows of the payout with evictedID, which is editable and about to lose its pages. The payouts that it
 // covers lose their equal kept rows, since an approval that repeats such a row must cover it anyway. The earliest
 // payouts then lose all theirs, until at most maxKeptRows remain.
-func (e *Editor) keepPaidRows(evictedID ledger.PayoutID, log []Record) {
-	evicted, covered := e.next.Payouts[evictedID], e.next.newCoverage(log)
+func (e *Editor) keepPaidRows(evictedID ledger.PayoutID, order *approvalOrder) {
+	evicted, covered := e.next.Payouts[evictedID], newCoverage(order)
 	covered.addNamed(evictedID, 0)
 	isKeptAgain := func(row ledger.Output) bool {
 		return evicted.GetRow(row.Recipient) == PayoutRow{Amount: row.Amount, Paid: true}
@@ -121,9 +123,8 @@ func (e *Editor) keepPaidRows(evictedID ledger.PayoutID, log []Record) {
 	}
 	evicted.keptRows = slices.DeleteFunc(evicted.ListApproved(), func(row ledger.Output) bool { return !isKeptAgain(row) })
 	evicted.keptRows = append([]ledger.Output(nil), evicted.keptRows...)
-	ids, rowCount := sortPayoutIDs(e.next.Payouts), 0
-	slices.SortStableFunc(ids, func(a, b ledger.PayoutID) int { return cmp.Compare(covered.numbers[b], covered.numbers[a]) })
-	for _, id := range ids {
+	rowCount := 0
+	for _, id := range order.latestFirst {
 		count := len(e.next.Payouts[id].keptRows)
 		if rowCount += count; count > 0 && rowCount > maxKeptRows {
 			e.editPayout(id).keptRows = nil
