@@ -35,10 +35,14 @@ Against 150 open payouts of the same 60,000 rows, the rule took 2 ms in a block 
 **Replaced tests.** Four tests of the thresholds now run in format 3 as `TestFormat3…`, and `TestApprovalMustCoverEveryPayoutWithAnEqualRow` has format 4's cases. A correction that names the payout whose whole file
 it adds is now accepted, since it gives no later approval a cover. The test of half a paid file expected a rejection of a draft's first transaction, which has no effect; it now checks the last one and the payment.
 
-**Open.** `TestKnownIssueRowsThatFormat3DeletedAreForgotten`: the state no longer has them, and a validator that started from a snapshot has no blocks to derive them from.
+**Deleted rows.** A payout keeps the digest of its latest approval, so a whole file is recognised without its rows: `TestFileThatFormat3DeletedIsRecognised`. A later named payout with one of
+those rows covers it, or a weekly file that happens to equal a forgotten week would need that name. The expected failure now approves a part of the file.
 
-These have tests too. No fix was tried for them.
+**Open.** No rule of the ledger recognises a part of such a file.
 
-| test | what a fix needs |
+| test | proof |
 |---|---|
-| `TestKnownIssueRowsBeyondTheKeptLimitAreForgotten` | Unbounded state, or rows on disk |
+| `TestKnownIssueRowsThatFormat3DeletedAreForgotten` | A validator that started from a snapshot has only the state. Payouts with the same count and total but other recipients leave states that differ only in hashes, and a part of a file does not give those hashes' inputs. A rule that rejects the repeated part therefore also rejects every new file with at most that count and total, until its approvers name each forgotten payout. The same names would then let the repetition pass |
+| `TestKnownIssueRowsBeyondTheKeptLimitAreForgotten` | A state of bounded size cannot tell all sets of paid rows apart, so it forgets one or rejects a row that was never paid. Only a state without a bound avoids both |
+
+`export payout FILE --name NAME` shows those rows from the blocks.

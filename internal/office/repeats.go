@@ -159,6 +159,9 @@ func (o *Office) describeRepeats(ctx context.Context, repeats []system.Repeat, a
 			label = fmt.Sprintf("%q, approved on %s", record.Name, formatSlot(o.Client.Genesis, record.ApprovalSlot))
 		}
 		_, paidCount, payableCount := record.CountEqualRows(added)
+		if record.IsDeletedCopy(added) {
+			paidCount = record.PaidCount
+		}
 		notes = append(notes, fmt.Sprintf("the payout %s, has paid %d of these %d rows%s, and can pay %d more%s",
 			label, paidCount, added.ApprovedCount, o.formatLastPayment(record), payableCount, formatUncoveredRows(repeat)))
 	}

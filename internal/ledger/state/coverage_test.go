@@ -278,3 +278,25 @@ func TestNameOfAFormat3PayoutCoversItsSeriesAfterADeletion(t *testing.T) {
 		})
 	}
 }
+
+// startWithDeletedPayout returns a ledger in which format 3 has paid rows under the name "week", and then deleted them.
+func startWithDeletedPayout(t *testing.T) (f *fixture, rows []ledger.Output) {
+	f, rows = newFormatFixture(t, chain.Format3, 4, 1000), buildRows(1, 5, 2, 5)
+	f.requireSteps(false, approvalStep{"week", "", rows, true})
+	f.requireOutcomes(f.signRelease("week", 0, 1, 5, 2, 5), ledger.OutcomeConfirmed, ledger.OutcomeConfirmed)
+	f.requireOutcomes(f.signClosure("week"), ledger.OutcomeConfirmed)
+	f.close256Payouts()
+	f.setParent(1000, chain.Protocol{})
+	return f, rows
+}
+
+func TestFileThatFormat3DeletedIsRecognised(t *testing.T) {
+	f, rows := startWithDeletedPayout(t)
+	f.requireSteps(false,
+		approvalStep{"final", "", rows, false}, approvalStep{"final", "other 255", rows, false},
+		approvalStep{"equal total", "", buildRows(1, 4, 3, 6), true}, approvalStep{"equal total", "", rows, false},
+		approvalStep{"final", "week", rows, true})
+
+	f, rows = startWithDeletedPayout(t)
+	f.requireSteps(false, approvalStep{"next", "", buildRows(1, 5, 3, 5), true}, approvalStep{"third", "next", rows, true})
+}

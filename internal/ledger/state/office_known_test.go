@@ -20,17 +20,6 @@ func (f *fixture) findConfirmation(transactions ...ledger.Transaction) error {
 	return nil
 }
 
-func TestKnownIssueRowsThatFormat3DeletedAreForgotten(t *testing.T) {
-	f, week := newFormatFixture(t, chain.Format3, 2, 100), approval{name: "week", payers: []uint32{0}, rows: buildRows(1, 5)}
-	f.requireApproval(week, ledger.OutcomeConfirmed)
-	f.requireOutcomes(f.signRelease("week", 0, 1, 5), ledger.OutcomeConfirmed)
-	f.requireOutcomes(f.signClosure("week"), ledger.OutcomeConfirmed)
-	f.close256Payouts()
-	f.setParent(1000, chain.Protocol{})
-	week.name = "final"
-	knownissue.ExpectFailure(t, f.findConfirmation(f.signApproval(week)...))
-}
-
 func TestKnownIssuePayerOfAnUnfundedPayoutSendsASupersededRowAlone(t *testing.T) {
 	f := newFormatFixture(t, chain.Format2, 4, 100)
 	f.commitBlock(f.signOldApproval(ledger.KindRevisePayout, "week", buildRows(2, 6)))
@@ -43,4 +32,10 @@ func TestKnownIssuePayerOfAnUnfundedPayoutSendsASupersededRowAlone(t *testing.T)
 func (f *fixture) findDoublePayment(firstName, secondName string, row ...uint64) error {
 	f.requireOutcomes(f.signRelease(firstName, 0, row...), ledger.OutcomeConfirmed)
 	return f.findConfirmation(f.signRelease(secondName, 0, row...))
+}
+
+// TestFileThatFormat3DeletedIsRecognised has the same steps with the whole file.
+func TestKnownIssueRowsThatFormat3DeletedAreForgotten(t *testing.T) {
+	f, rows := startWithDeletedPayout(t)
+	knownissue.ExpectFailure(t, f.findConfirmation(f.signApproval(approval{name: "final", payers: []uint32{0}, rows: rows[:1]})...))
 }

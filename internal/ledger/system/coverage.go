@@ -45,6 +45,14 @@ func (c *coverage) addNamed(namedID ledger.PayoutID, knownHeight uint64) {
 	}
 }
 
+// namesSuccessor reports whether a named payout is later than the one with id, and has one of rows. If that one had them
+// all, the named payout would have had to cover it.
+func (c *coverage) namesSuccessor(id ledger.PayoutID, rows *Payout) bool {
+	return slices.ContainsFunc(c.namedIDs, func(namedID ledger.PayoutID) bool {
+		return c.isEarlier(id, namedID) && c.payouts[namedID].sharesOriginalRow(rows)
+	})
+}
+
 // listUncovered returns those of recipients, the accounts in which rows repeats the payout with id, that are not
 // covered, and whether the payout and all of them are.
 func (c *coverage) listUncovered(id ledger.PayoutID, recipients []uint32, rows *Payout) (uncovered []uint32, isCovered bool) {

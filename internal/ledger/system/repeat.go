@@ -132,6 +132,22 @@ func (p *Payout) isAdded(recipient uint32, row PayoutRow) bool {
 	return !row.Paid && row != p.GetRow(recipient)
 }
 
+// IsDeletedCopy reports whether p has paid rows of which none remains, and its latest approval had exactly those of candidate.
+func (p *Payout) IsDeletedCopy(candidate *Payout) bool {
+	return p.PaidCount > 0 && len(p.pages) == 0 && len(p.keptRows) == 0 && p.ApprovedCount == candidate.ApprovedCount &&
+		p.ApprovedTotal == candidate.ApprovedTotal && p.revisionDigest == ComputeApprovalDigest(p.Payers, candidate.ListApproved())
+}
+
+// listAddedRecipients returns the accounts whose rows become payable if p gets rows.
+func (p *Payout) listAddedRecipients(rows *Payout) (recipients []uint32) {
+	for recipient, row := range rows.ListRows() {
+		if p.isAdded(recipient, row) {
+			recipients = append(recipients, recipient)
+		}
+	}
+	return recipients
+}
+
 // listRepeatedRecipients returns the accounts that p pays, and that present pays again if it gets rows. An added row
 // counts if it equals p's. If p and rows have any equal row, they may be versions of one file, and so each account that
 // present did not pay counts at any amount.
@@ -230,6 +246,9 @@ func (s *State) findRepeats(ownID ledger.PayoutID, rows *Payout, signed Acknowle
 			continue
 		}
 		recipients := other.listRepeatedRecipients(present, rows)
+		if other.IsDeletedCopy(rows) && !covered.namesSuccessor(id, rows) {
+			recipients = present.listAddedRecipients(rows)
+		}
 		if len(recipients) == 0 && (present.IsApproved() || !other.hasSimilarName(rows.Name)) {
 			continue
 		}
@@ -242,6 +261,7 @@ func (s *State) findRepeats(ownID ledger.PayoutID, rows *Payout, signed Acknowle
 			return []Repeat{repeat}
 		}
 		_, isCompleted := completed.listUncovered(id, recipients, rows)
+		isCompleted = isCompleted || other.IsDeletedCopy(rows) && completed.namesSuccessor(id, rows)
 		if repeat.NeedsName = !isCovered && !isCompleted; repeat.NeedsName {
 			completed.addNamed(id, signed.KnownHeight)
 		}
