@@ -12,5 +12,6 @@ refused row to `12.00` made the others pass. `ParseTyped` examines the number al
 **Cost.** Some small files with whole amounts need `12.00` or `--commas-separate-columns`.
 
 **Open.** One row typed as `12,3` among exported rows of `amount,members` has the same bytes as an exported one, so no reader can accept the export and refuse it.
+A note, which both approvers sign, now says in how many rows the comma was taken for a delimiter (`TestCheckShowsWhatItCannotInterpret`).
 
 **Tests.** `payout.TestTextFiles`, `TestDecimalCommaBeforeACountColumnIsRefused`, `amount.TestPointInASymbolIsNoDecimalPoint`; `payout.TestKnownIssueDecimalCommaAmongRowsWithACount` is expected to fail.

@@ -19,7 +19,12 @@ that one. A country anywhere in the text qualifies a shared name. Refusing every
 **Cost.** 100 kB of data. A list with an exchange rate in its title, or titled "Liberia payout in dollars", needs the header `amount (USD)`. One with a second amount
 column needs `--amount-column`. A peso list in the format `[$$-409]` needs another format.
 
-**Open.** "50 quid each" in a title is ignored, and so are "Thousands of dollars", "Unit: 1000 USD" and "Paid in local currency"
-(`TestKnownIssueUnlistedScaleOrLocalCurrencyInATitleIsIgnored`; no fix was tried for these three). Refusing every unknown word of a title would refuse every title with a location's name.
+**Scales and unnamed currencies.** A scale counted only after "in" or a currency, so "Thousands of dollars" and "Unit: 1000 USD" were paid as written. It now also counts before a currency, unless a number
+can precede it ("two thousand dollars"), and a power of ten is a scale after "Unit:" or "in". A row that speaks of a currency and names none, such as "Paid in local currency", is treated like a foreign one.
+`TestScaleBeforeACurrencyOrAnUnnamedCurrencyIsRefused`.
+
+**Open, and why no reader can fix it.** "50 quid each" in a title is ignored. A vocabulary is finite and slang is not, so some word X for a currency is outside it, and so is some harmless word Y, such as a local name for a
+food parcel. The reader treats "50 X each" and "50 Y each" alike, so it pays the first or refuses the second. The same holds for a scale in an unlisted language. Every title and footer is now
+[shown to the approver](bug-cancelled-rows.md).
 
 **Tests.** `payout/currency_test.go` and `label_test.go`; `TestKnownIssueSlangForACurrencyInATitleIsIgnored` is expected to fail.

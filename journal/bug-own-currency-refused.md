@@ -10,7 +10,9 @@ A label ends before "before", "including" and similar words. A currency column m
 The tester's corpus also had wrong payments: "Unit: thousands", and the format `#,##0,`, which shows 150 for 150,000. Both are refused.
 A header of 800 kB took 2.4 s, because each name is searched for currencies. One over 131,072 B is refused.
 
-**Open.** The formats of the withdrawn currencies SVC and ZWD are refused. So is a title such as "Filter: ALL" or "Lira district payout". Those words also name currencies, and a missed currency
-is a wrong payment; no further fix was tried.
+**Open.** The formats of the withdrawn currencies SVC and ZWD are refused. So is a title such as "Filter: ALL" or "Lira district payout". No reader can accept these and refuse
+every foreign list. "Lira payout" is a Ugandan district's list in one office and a list in Lebanese pounds in another, and "Payout: ALL" is every household or Albanian lek: equal bytes, different right results.
+"Amounts in bold" differs from "Amounts in quid" only by a word outside the vocabulary ([the same argument as for slang](bug-foreign-currency.md)). Single phrases could be exempted, but that does not end the kind.
+A missed currency is a wrong payment, so the reader refuses. The header `amount (USD)` settles the first two without an edit of the title.
 
 **Tests.** `payout.TestDefaultCurrencyFormatOfALocaleDenotesOnlyItsCurrency` and those after it in `label_test.go`; `TestKnownIssueWordThatSpellsACurrencyRefusesACleanList` is expected to fail.

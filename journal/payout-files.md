@@ -131,6 +131,7 @@ because a spreadsheet writes it after dropping digits.
 
 A later run rewrote a payout as CSV and XLSX in 114 ways, and a register of request codes as CSV, text and XLSX in 106. None was misread or crashed. One message
 missed the cause: a row of units below the header was taken for a payment, and is now read as the amounts' label. The other refusals were for scientific notation, a NUL byte, or a missing value.
+A payout with names and notes gave the same result in 114 variants after the last changes to marks and titles: 96 as expected, and 18 refused for those reasons or for having no rows.
 
 ## Writing XLSX
 

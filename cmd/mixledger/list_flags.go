@@ -40,3 +40,12 @@ func (f *listFlags) readValidList(currency amount.Currency) (*payout.List, error
 	}
 	return list, list.Validate()
 }
+
+// reviewList is readValidList for a command whose user decides whether to pay the list.
+func (f *listFlags) reviewList(currency amount.Currency) (*payout.List, error) {
+	list, err := f.readValidList(currency)
+	if err == nil {
+		fmt.Fprint(os.Stderr, payout.FormatUninterpreted(list.Uninterpreted))
+	}
+	return list, err
+}

@@ -79,7 +79,7 @@ func (c *payoutApproveCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return c.useLedger(ctx, false, func() error {
-		list, err := c.readValidList(c.currency)
+		list, err := c.reviewList(c.currency)
 		if err != nil {
 			return err
 		}

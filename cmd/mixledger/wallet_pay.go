@@ -207,7 +207,7 @@ func (c *walletPayListCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	list, err := c.readValidList(reply.Currency)
+	list, err := c.reviewList(reply.Currency)
 	if err != nil {
 		return err
 	}

@@ -52,8 +52,12 @@ type Action struct {
 // NewPayoutAction returns the approval of list, which the first of payers funds. It does not depend on the order of the
 // rows or of the other payers.
 func NewPayoutAction(name string, payers []uint32, list *payout.List) Action {
+	notes := slices.Clone(list.Notices)
+	if len(list.Uninterpreted) > 0 { // An approver can sign without the file.
+		notes = append(notes, "the file has other text or colours, which do not change what is paid; `payout check` shows them")
+	}
 	return Action{
-		Kind: ledger.KindFundPayout, PayoutName: name, Account: payers[0], Notes: slices.Clone(list.Notices),
+		Kind: ledger.KindFundPayout, PayoutName: name, Account: payers[0], Notes: notes,
 		Payers: slices.Compact(slices.Sorted(slices.Values(payers))), Outputs: payout.SortOutputs(list.ListOutputs()),
 	}
 }

@@ -185,6 +185,16 @@ func TestEndToEndNothingIsPaidTwice(t *testing.T) {
 		requireNoError(t, file.SaveAs(filepath.Join(m.directory, "week.xlsx")))
 		requireText(t, m.runRefusedCommand(approve, "week.xlsx", "hidden", office, "hidden.proposal"), "row 3: the row is hidden")
 	})
+	runCase("uninterpreted remark", func(t *testing.T, m *machine) {
+		m.writeFile("week.csv", fmt.Sprintf("account,amount,note\n%s,5.17,left the camp\n", account(12)))
+		requireText(t, m.runCommand("payout check week.csv"), `"left the camp" in row 2`)
+		requireText(t, m.runRefusedCommand(strings.TrimSuffix(approve, " --yes"), "week.csv", "remark", office, "remark.proposal"), `"left the camp" in row 2`)
+		m.runCommand(approve, "week.csv", "remark", office, "remark.proposal")
+		description := m.runCommand("office approve remark.proposal --key @approver-2 --yes")
+		if requireText(t, description, "the file has other text"); strings.Contains(description, "left the camp") {
+			t.Errorf("the proposal stores a remark:\n%s", description)
+		}
+	})
 	runCase("notes of check", func(t *testing.T, m *machine) {
 		m.writeFile("week.csv", fmt.Sprintf("account,amount\n%s,5\n%s,6\nTotal,11\n", account(12), account(13)))
 		_, note, found := strings.Cut(m.runCommand("payout check week.csv"), "Note: ")

@@ -17,6 +17,8 @@ type Check struct {
 	Source   Source    `json:"source,omitzero"`
 	Problems []Problem `json:"problems"`
 	Notices  []string  `json:"notices,omitempty"`
+
+	Uninterpreted []string `json:"uninterpreted,omitempty"`
 }
 
 // NewCheck summarises the results of ReadList. An error becomes a problem of row 0.
@@ -26,7 +28,7 @@ func NewCheck(currency amount.Currency, list *List, err error) Check {
 	}
 	check := Check{
 		Valid: len(list.Problems) == 0, RowCount: len(list.Rows), Total: currency.Format(list.Total), Currency: currency.Code,
-		Problems: append([]Problem{}, list.Problems...), Notices: list.Notices, Source: list.Source,
+		Problems: append([]Problem{}, list.Problems...), Notices: list.Notices, Source: list.Source, Uninterpreted: list.Uninterpreted,
 	}
 	if check.Valid {
 		check.Digest = ComputeDigest(list.ListOutputs())
@@ -43,6 +45,7 @@ func (c Check) String() string {
 	for _, notice := range c.Notices {
 		fmt.Fprintln(&text, "Note:", notice)
 	}
+	text.WriteString(FormatUninterpreted(c.Uninterpreted))
 	total := strings.TrimSpace(c.Total + " " + c.Currency)
 	if c.Valid {
 		fmt.Fprintf(&text, "Rows:   %d\nTotal:  %s\nDigest: %s\n", c.RowCount, total, c.Digest)

@@ -80,7 +80,12 @@ func (r *listReader) collectMentions(row sheet.Row) {
 	if row.Number != r.layout.headerRow && !r.reserveSurroundingText(row.Number, len(rowText)) {
 		return
 	}
+	r.describeSurroundingText(row.Number, rowText)
+	mentionCount := len(r.units.mentions)
 	r.units.addMentions(row.Number, rowText, r.options.Currency)
+	if unit := findUnnamedCurrency(rowText); unit != "" && len(r.units.mentions) == mentionCount && row.Number != r.layout.headerRow && r.options.Currency.Code != "" {
+		r.units.mentions = append(r.units.mentions, mention{row: row.Number, unit: unit})
+	}
 	r.marks.collectLegend(row, rowText)
 	// A field can start in any cell or line of the row.
 	lines := strings.Split(strings.Join(texts, "\n"), "\n")

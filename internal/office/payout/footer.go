@@ -42,7 +42,9 @@ func (r *listReader) collectTrailingRow(row sheet.Row) {
 		r.trailingRows = r.trailingRows[:0]
 	} else if len(r.trailingRows) < maxFooterRows {
 		cells := slices.DeleteFunc(slices.Clone(row.Cells), isBlank)
-		r.trailingRows = append(r.trailingRows, sheet.Row{Number: row.Number, Cells: cells[:min(len(cells), maxFooterCells)]})
+		r.trailingRows = append(r.trailingRows, sheet.Row{
+			Number: row.Number, Cells: cells[:min(len(cells), maxFooterCells)], EmptyFills: slices.Clone(row.EmptyFills),
+		})
 	}
 }
 

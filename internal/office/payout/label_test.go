@@ -112,16 +112,23 @@ func TestKnownIssueSlangForACurrencyInATitleIsIgnored(t *testing.T) {
 	knownissue.ExpectFailure(t, checkRefused(buildTitledList("Week 2, 50 quid each")))
 }
 
-func TestKnownIssueUnlistedScaleOrLocalCurrencyInATitleIsIgnored(t *testing.T) {
-	for _, title := range []string{"Thousands of dollars", "Unit: 1000 USD", "Paid in local currency"} {
-		t.Run(title, func(t *testing.T) {
-			var violation error
-			if result := describeResult(buildTitledList(title), buildOptions("USD")); strings.HasPrefix(result, "total ") {
-				violation = errors.New("the file is accepted with the " + result)
-			}
-			knownissue.ExpectFailure(t, violation)
-		})
+func TestScaleBeforeACurrencyOrAnUnnamedCurrencyIsRefused(t *testing.T) {
+	for expected, titles := range map[string][]string{
+		"row 1: the file names the currency": {
+			"Thousands of dollars", "Unit: 1000 USD", "Paid in local currency",
+			"Week 2 thousands of US dollars", "Week 2: thousand USD", "Week 2,Milliers de dollars", "Unit:,USD 1000", "\"Figures in 1,000 dollars\"",
+			"Local currency", "Paiement en monnaie locale", "Выплата в местной валюте", "المبالغ بالعملة المحلية", "Payout in national currency for week 2",
+		},
+		"total 50.00.": {
+			"Hundreds of households", "Unit: Cash team", "Unit: 100", "Unit: USD", "\"Unit: Cash team, $100 each\"", "Total: two thousand dollars",
+			"Deux millions de dollars", "Total: 1000 USD", "Source: Kobo", "Week 2,Currency:", "Payment currency:", "Currency", "Paid in local currency (USD)",
+		},
+	} {
+		for _, title := range titles {
+			requireResult(t, title, buildTitledList(title), dollarOptions, expected)
+		}
 	}
+	requireResult(t, "stated currency", []byte(fillAccounts("Paid in local currency\naccount,amount (USD)\n$A,50")), dollarOptions, "total 50.00.")
 }
 
 func TestTitleAndFooterBeyondTheirLimitAreRefused(t *testing.T) {

@@ -74,6 +74,9 @@ type List struct {
 	Total    uint64
 	Problems []Problem // in file order
 	Notices  []string  // what the reader skipped or the user may not see
+	// Uninterpreted quotes the text, and names the colours, that may change what the file means. It can hold people's
+	// names, so it is only shown and never stored.
+	Uninterpreted []string
 }
 
 // ReadFile is ReadList on the file at path. It refuses an oversized file without reading it.

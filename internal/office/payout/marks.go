@@ -14,7 +14,7 @@ import (
 )
 
 var (
-	legendSubject = regexp.MustCompile(`(?i)(?:^|\PL)(?:` + cancellationWords + `)(?:\PL|$)`)
+	legendSubject = regexp.MustCompile(`(?:^|\PL)(?:` + cancellationWords + `)(?:\PL|$)`)
 	legendColour  = regexp.MustCompile(`(?i)\b(?:colou?r|highlight|shad|red\b|yellow|gr[ae]y|green|blue|orange|pink|rouge|jaune|gris|roj[oa]|amarill)|أحمر`)
 )
 
@@ -25,8 +25,8 @@ func (r record) getColours() rowColours { return rowColours{r.account.Colours, r
 
 func isRed(colours sheet.Colours) bool { return colours.Fill.IsRed() || colours.Font.IsRed() }
 
-// redMark is the red fill and font of a column's cell. The other colours are 0.
-type redMark struct {
+// colourMark holds the colours of a column's cell that neither the column nor the row's account has. Either all are red or none is.
+type colourMark struct {
 	column  int
 	colours sheet.Colours
 }
@@ -34,8 +34,8 @@ type redMark struct {
 // markFinder collects what may cancel rows.
 type markFinder struct {
 	isFlagColumn []bool // by column: its header is a word such as "cancelled"
-	redRows      map[redMark][]int
-	colouredRows []int // with any colour in an unmapped column
+	rowsByMark   map[colourMark][]int
+	colouredRows []int // with any colour outside the account and the amount
 	rowCount     int
 	// legendRow is a row around the list that says that a colour cancels, or 0.
 	legendRow int
@@ -44,9 +44,9 @@ type markFinder struct {
 }
 
 func newMarkFinder(layout *layout) markFinder {
-	finder := markFinder{redRows: make(map[redMark][]int), legendRowsByFont: make(map[sheet.Colour]int)}
+	finder := markFinder{rowsByMark: make(map[colourMark][]int), legendRowsByFont: make(map[sheet.Colour]int)}
 	for _, name := range layout.names {
-		finder.isFlagColumn = append(finder.isFlagColumn, cancellationHeader.MatchString(normalizeName(name)))
+		finder.isFlagColumn = append(finder.isFlagColumn, cancellationHeader.MatchString(foldRemark(normalizeName(name))))
 	}
 	return finder
 }
@@ -54,10 +54,10 @@ func newMarkFinder(layout *layout) markFinder {
 // collectLegend takes a row above or below the list, and its text.
 func (f *markFinder) collectLegend(row sheet.Row, text string) {
 	text = text[:min(len(text), maxMentionTextSize)]
-	if !legendSubject.MatchString(text) {
+	if !legendSubject.MatchString(foldRemark(text)) {
 		return
 	}
-	if legendColour.MatchString(text) || slices.ContainsFunc(row.Cells, func(cell sheet.Cell) bool { return cell.Colours.Fill != 0 }) {
+	if legendColour.MatchString(text) || len(row.EmptyFills) > 0 || slices.ContainsFunc(row.Cells, func(cell sheet.Cell) bool { return cell.Colours.Fill != 0 }) {
 		f.legendRow = row.Number
 	}
 	for _, cell := range row.Cells {
@@ -67,43 +67,64 @@ func (f *markFinder) collectLegend(row sheet.Row, text string) {
 	}
 }
 
-// findRedMark returns the reds that the cell at index shows and that neither its column nor the row's account has.
-func findRedMark(row sheet.Row, index int, account sheet.Colours) redMark {
-	cell, mark := row.Cells[index], redMark{column: index}
-	if fill := cell.Colours.Fill; fill.IsRed() && fill != account.Fill && fill != row.GetColumnFill(index) {
+// collectColours takes the colours that row shows in column, which is not that of the account or the amount. A red is a
+// mark unless the whole column or the row's account has it.
+func (r *listReader) collectColours(row sheet.Row, column int, colours sheet.Colours) {
+	if colours == (sheet.Colours{}) {
+		return
+	}
+	account, mark := row.GetCell(r.layout.account).Colours, colourMark{column: column}
+	if rows := r.marks.colouredRows; len(rows) == 0 || rows[len(rows)-1] != row.Number {
+		r.marks.colouredRows = append(r.marks.colouredRows, row.Number)
+	}
+	if fill := colours.Fill; fill != account.Fill && fill != row.GetColumnFill(column) {
 		mark.colours.Fill = fill
 	}
-	if font := cell.Colours.Font; font.IsRed() && font != account.Font && !isBlank(cell) {
+	if font := colours.Font; font != account.Font {
 		mark.colours.Font = font
 	}
-	return mark
+	r.marks.addMark(row.Number, mark)
+}
+
+// addMark records the red colours of mark apart from the others, which do not decide whether a red column is uniform.
+func (f *markFinder) addMark(row int, mark colourMark) {
+	red := colourMark{column: mark.column}
+	if mark.colours.Fill.IsRed() {
+		red.colours.Fill, mark.colours.Fill = mark.colours.Fill, 0
+	}
+	if mark.colours.Font.IsRed() {
+		red.colours.Font, mark.colours.Font = mark.colours.Font, 0
+	}
+	for _, part := range []colourMark{red, mark} {
+		if part.colours != (sheet.Colours{}) {
+			f.rowsByMark[part] = append(f.rowsByMark[part], row)
+		}
+	}
 }
 
 // collectMarks takes a payment's row, and returns its remark that may cancel it, or "".
 func (r *listReader) collectMarks(row sheet.Row) (remark string) {
 	r.marks.rowCount++
-	isColoured := false
+	for _, empty := range row.EmptyFills {
+		r.collectColours(row, empty.Column, sheet.Colours{Fill: empty.Fill})
+	}
 	for index, cell := range row.Cells {
 		if index == r.layout.account || index == r.layout.amount {
 			continue
 		}
-		if mark := findRedMark(row, index, row.GetCell(r.layout.account).Colours); isRed(mark.colours) {
-			r.marks.redRows[mark] = append(r.marks.redRows[mark], row.Number)
-		}
 		if isBlank(cell) {
+			r.collectColours(row, index, sheet.Colours{Fill: cell.Colours.Fill})
 			continue
 		}
-		isColoured = isColoured || cell.Colours != sheet.Colours{}
+		r.collectColours(row, index, cell.Colours)
+		r.collectCellText(row.Number, index, cell)
 		if index < len(r.marks.isFlagColumn) && r.marks.isFlagColumn[index] {
-			if text, _ := cell.FormatText(); !negation.MatchString(strings.TrimSpace(text)) { // An unreadable value is no negation.
+			if text, _ := cell.FormatText(); !negation.MatchString(strings.TrimSpace(foldRemark(text))) { // An unreadable value is no negation.
 				remark = r.layout.names[index] + ": " + text[:min(len(text), maxCellSize)]
 			}
 		} else if cell.Kind == sheet.Text && mayCancel(cell.Value) {
 			remark = cell.Value[:min(len(cell.Value), maxCellSize)]
 		}
-	}
-	if isColoured {
-		r.marks.colouredRows = append(r.marks.colouredRows, row.Number)
 	}
 	return strings.Clone(remark)
 }
@@ -121,13 +142,21 @@ func (r *listReader) checkColours(payments []record) {
 			isMarked[row] = true
 		}
 	}
-	for _, rows := range r.marks.redRows {
-		if len(rows) < r.marks.rowCount || r.marks.legendRow != 0 {
-			for _, row := range rows {
+	var unexplainedRows []int
+	sideNotes := r.listSideNotes()
+	for mark, rows := range r.marks.rowsByMark {
+		if len(rows) == r.marks.rowCount {
+			continue
+		}
+		for _, row := range rows {
+			if isRed(mark.colours) && !slices.ContainsFunc(sideNotes, func(note sheet.Range) bool { return note.Contains(row, mark.column) }) {
 				isMarked[row] = true
+			} else {
+				unexplainedRows = append(unexplainedRows, row)
 			}
 		}
 	}
+	r.describeColours(usual, unexplainedRows)
 	for _, payment := range payments {
 		if !isAccountShaped(payment.account) || !isMarked[payment.number] && slices.Contains(usual, payment.getColours()) {
 			continue
@@ -139,6 +168,18 @@ func (r *listReader) checkColours(payments []record) {
 			r.addProblem(payment.number, "the row's colour differs from the other rows', so it may be cancelled; %s", remedy)
 		}
 	}
+}
+
+// listSideNotes returns the merged ranges of several rows that an empty column separates from the list. Their colour
+// belongs to no row.
+func (r *listReader) listSideNotes() (notes []sheet.Range) {
+	const maxSideNoteCount = 20
+	for _, merged := range r.layout.table.ListMergedRanges() {
+		if merged.FirstColumn > len(r.layout.names) && merged.LastRow > merged.FirstRow && len(notes) < maxSideNoteCount {
+			notes = append(notes, merged)
+		}
+	}
+	return notes
 }
 
 // listUsualColours returns the most frequent colours of payments, and the second ones if the two form bands.

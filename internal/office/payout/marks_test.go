@@ -81,6 +81,10 @@ func TestRedMarkIsFoundInEmptyCellsAndTextRuns(t *testing.T) {
 		"text run": {func(file *excelize.File) error {
 			return file.SetCellRichText("Week 1", "E3", []excelize.RichTextRun{{Text: "moved "}, {Text: "away", Font: &excelize.Font{Color: "FF0000"}}})
 		}, true},
+		"pattern": {func(file *excelize.File) error {
+			style, err := file.NewStyle(&excelize.Style{Fill: excelize.Fill{Type: "pattern", Pattern: 8, Color: []string{"FF0000"}}})
+			return errors.Join(err, file.SetCellStyle("Week 1", "A3", "A3", style))
+		}, true},
 		"number format": {func(file *excelize.File) error {
 			style, err := file.NewStyle(&excelize.Style{CustomNumFmt: new("[Red]0.00")})
 			return errors.Join(err, file.SetCellStyle("Week 1", "C3", "C3", style))
@@ -183,13 +187,67 @@ func TestRedCellInAPinkColumnIsRefused(t *testing.T) {
 	}
 }
 
-func TestKnownIssueColourOfAnEmptyCellIsIgnoredDespiteALegend(t *testing.T) {
-	t.Run("empty sample in the legend", func(t *testing.T) {
-		knownissue.ExpectFailure(t, checkRowRefused(t, reviseWorkbook(t, buildColouredList(t, ".y..", "A", "A", "= cancelled"), func(file *excelize.File) error {
+func TestColourOfAnEmptyCellCountsWithALegend(t *testing.T) {
+	for name, data := range map[string][]byte{
+		"empty sample in the footer": reviseWorkbook(t, buildColouredList(t, ".y..", "A", "A", "= cancelled"), func(file *excelize.File) error {
 			return setCellFill(file, "B7", "FFFF00")
-		}), 3))
+		}),
+		"empty sample in the title": reviseWorkbook(t, buildColouredList(t, "y...", "A", "A", ""), func(file *excelize.File) error {
+			return errors.Join(file.InsertRows("Week 1", 1, 1), setCellFill(file, "A1", "FFFF00"), file.SetCellStr("Week 1", "B1", "= Annule"))
+		}),
+		"empty cell in the row": buildColouredList(t, ".y..", "E", "E", "Yellow = cancelled"),
+	} {
+		if err := checkRowRefused(t, data, 3); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+		if checkRowRefused(t, data, 4) == nil {
+			t.Errorf("%s: row 4 has no colour, and is refused", name)
+		}
+	}
+}
+
+func TestColourOfANumberFormatOrARowStyleIsSeen(t *testing.T) {
+	const refused, accepted = "row 3: the row's colour differs", "total 20.00."
+	for _, test := range []struct{ cell, format, expected string }{
+		{"A3", "[Red]@", refused}, {"A3", "0;-0;0;[RED]General", refused}, {"B3", "[Blue]@", refused}, {"C3", "[Color3]0.00", refused}, {"C3", "[Blue]0", refused},
+		{"A3", "0;[Red]-0;0;@", accepted}, {"A3", "[Red]0", accepted}, {"C3", "0;0;0;[Red]@", accepted}, {"C3", "[Black]0", accepted},
+	} {
+		requireResult(t, test.cell+test.format, reviseWorkbook(t, buildColouredList(t, "....", "A", "C", ""), func(file *excelize.File) error {
+			style, err := file.NewStyle(&excelize.Style{CustomNumFmt: &test.format})
+			return errors.Join(err, file.SetCellStyle("Week 1", test.cell, test.cell, style))
+		}), testOptions, test.expected)
+	}
+	var redStyle int
+	data := reviseWorkbook(t, buildColouredList(t, "....", "A", "C", ""), func(file *excelize.File) (err error) {
+		redStyle, err = file.NewStyle(buildFillStyle("FF0000"))
+		return err
 	})
-	t.Run("empty cell in the row", func(t *testing.T) {
-		knownissue.ExpectFailure(t, checkRowRefused(t, buildColouredList(t, ".y..", "E", "E", "Yellow = cancelled"), 3))
-	})
+	requireResult(t, "row style", replaceInWorksheet(t, data, `<row r="3"`, fmt.Sprintf(`<row r="3" s="%d" customFormat="1"`, redStyle)), testOptions, refused)
+}
+
+func TestPinkSideNoteMarksNoRow(t *testing.T) {
+	const refused = "row 3: the row's colour differs"
+	for _, test := range []struct{ first, last, text, expected string }{
+		{"F3", "H4", "Bring your ID", "total 20.00."}, {"F3", "H4", "Do not pay", "row 3: the remark"},
+		{"F3", "H3", "moved away", refused}, {"D3", "F4", "moved away", refused},
+	} {
+		requireResult(t, test.first+test.last, reviseWorkbook(t, buildColouredList(t, "....", "A", "C", ""), func(file *excelize.File) error {
+			style, err := file.NewStyle(buildFillStyle("FFC7CE"))
+			return errors.Join(err, file.SetCellStr("Week 1", test.first, test.text), file.MergeCell("Week 1", test.first, test.last),
+				file.SetCellStyle("Week 1", test.first, test.last, style))
+		}), testOptions, test.expected)
+	}
+}
+
+func TestSpellingOfARemarkDoesNotMatter(t *testing.T) {
+	for _, remark := range []string{
+		"don´t pay", "don‘t pay", "donʼt pay", "don`t pay", "dont pay", "Nao pagar", "Annulee", "ANNULÉE", "Do not\u200bpay", "can\u00adcelled", "DoNotPay",
+		"PaymentCancelled", "cANCELLED", "on–hold", "ＶＯＩＤ", "وملغى", "مُلغـــى", "отменен",
+	} {
+		requireResult(t, remark, []byte(fillAccounts("account;amount;note\n$A;50;"+remark)), testOptions, "row 2: the remark")
+	}
+	for header, value := range map[string]string{"Annulee ?": "oui", "Don‘t pay": "x"} {
+		requireResult(t, header, []byte(fillAccounts("account;amount;"+header+"\n$A;50;"+value)), testOptions, "row 2: the remark")
+	}
+	requireResult(t, "negation", []byte(fillAccounts("account;amount;Cancelado\n$A;50;NÃO\n$B;50;nao")), testOptions, "total 100.00.")
 }

@@ -39,6 +39,16 @@ var (
 	// scale matches a word for a multiple or a fraction, and scaleMarker the text before it that applies it to the amounts.
 	scale       = regexp.MustCompile(`(?i)^(?:` + scaleWords + `)(?:[^\pL\d]|$)`)
 	scaleMarker = regexp.MustCompile(`(?i)(?:(?:^|\PL)(?:in|en|em|amounts?|units?:)[\s_]+|\()['’]?$`)
+	// scaleLink matches the text between a scale and its currency, as in "thousands of dollars".
+	scaleLink = regexp.MustCompile(`(?i)^\.?(?: (of|de|d['’]))? ?$`)
+	// phraseStart matches the text before a word that no number can precede.
+	phraseStart = regexp.MustCompile(`(?:^|[,;:]\s|\s[–-]\s)$`)
+	// unitField matches "Unit:", which can also introduce a department, and "in" before a power of ten.
+	unitField = regexp.MustCompile(`(?i)(?:^|\PL)(?:(?:units?|unité|unidade?)\s*[:=,][\s,]*(.*)|(?:in|en|em) (1(?:[,. ]?000)+ .*))`)
+	// powerOfTen matches a multiplier of 100 or more.
+	powerOfTen = regexp.MustCompile(`\b1(?:(?:, ?|[. ])?000|00+)+\b`)
+	// currencyNoun matches a word for currency that is not the name of a field.
+	currencyNoun = regexp.MustCompile(`(?i)(?:^|\PL)((?:\pL+ )?(?:` + currencyWords + `|валюте|بالعملة)(?: \pL+)?)(?:$|[^\pL:=])`)
 	// properNameHeader matches the header of a column whose values, such as "Lira", name a location or a person.
 	properNameHeader = regexp.MustCompile(`^(?:(?:district|region|town|city|village|camp|location)(?: name)?|(?:first |last |family |sur)?name)$`)
 	// signOff matches "Amounts approved by", which a person's name follows.
@@ -83,6 +93,14 @@ func listMentions(text string, network amount.Currency) (units []string) {
 		}
 	}
 	return removeDuplicates(units)
+}
+
+// findUnnamedCurrency returns the words, such as "local currency", by which a text that names no currency refers to one, or "".
+func findUnnamedCurrency(text string) string {
+	if match := currencyNoun.FindStringSubmatch(text); match != nil && strings.Contains(match[1], " ") && !strings.HasSuffix(text, ":") {
+		return match[1]
+	}
+	return ""
 }
 
 func removeDuplicates(texts []string) (distinct []string) {
@@ -152,8 +170,15 @@ func findDeclaredLabel(text string, network amount.Currency) string {
 // findScale returns the words of text that put the amounts in cents or thousands, or "".
 func findScale(text string, network amount.Currency) string {
 	text = amount.NormalizeDigits(text[:min(len(text), maxMentionTextSize)])
+	if match := unitField.FindStringSubmatch(text); match != nil {
+		label := findDeclaredLabel("currency: "+match[1]+match[2], network)
+		if unit := strings.Trim(powerOfTen.ReplaceAllString(label, ""), " ."); powerOfTen.MatchString(label) && (amount.IsSpelling(unit) || network.HasUnit(unit)) {
+			return label
+		}
+	}
 	var previous amount.Term
-	for _, term := range network.SplitTerms(text) {
+	terms := network.SplitTerms(text)
+	for index, term := range terms {
 		if match := scale.FindString(getContext(text, term.Start)); match != "" {
 			isAfterCurrency := (previous.Kind == amount.TermQualifier || previous.IsCurrency() && isMention(text, previous, network)) &&
 				strings.Trim(text[previous.End:term.Start], " _-–,('’") == ""
@@ -164,11 +189,30 @@ func findScale(text string, network amount.Currency) string {
 				return strings.TrimSpace(text[previous.Start : term.Start+len(match)])
 			case word != "k" && scaleMarker.MatchString(text[max(0, term.Start-maxContextSize):term.Start]):
 				return strings.TrimRight(match, " )],;:.")
+			case word != "k" && (term.Start == 0 || !amount.IsDigits(word)): // An unquoted 50,000 is two cells.
+				if end := findScaledCurrency(text, terms[index:], network); end > 0 {
+					return text[term.Start:end]
+				}
 			}
 		}
 		previous = term
 	}
 	return ""
+}
+
+// findScaledCurrency returns the end of the currency that terms[0], a scale, precedes in text, or 0. In "two thousand
+// dollars" and "deux millions de francs" the scale is a part of a number.
+func findScaledCurrency(text string, terms []amount.Term, network amount.Currency) int {
+	const maxTermCount = 3
+	first := terms[0]
+	for _, term := range terms[1:min(len(terms), maxTermCount)] {
+		link := scaleLink.FindStringSubmatch(text[first.End:term.Start])
+		if link != nil && term.IsCurrency() && isMention(text, term, network) &&
+			(strings.EqualFold(link[1], "of") || phraseStart.MatchString(text[max(0, first.Start-maxContextSize):first.Start])) {
+			return term.End
+		}
+	}
+	return 0
 }
 
 // bracketedText matches a part of a header such as "Amount (USD)".

@@ -20,7 +20,7 @@ const (
 	minRowSize  = len("100008,1\n")
 )
 
-// record holds the three mapped cells of a row. No other cell is retained.
+// record holds the three mapped cells of a row.
 type record struct {
 	number                     int
 	account, amount, reference sheet.Cell
@@ -43,6 +43,7 @@ type listReader struct {
 
 	units  unitFinder
 	marks  markFinder
+	texts  []columnTexts // by column
 	commas commaEvidence
 	// acceptsThreeDecimals lets 1,250 be 1.25.
 	acceptsThreeDecimals bool
@@ -240,6 +241,7 @@ func (r *listReader) parseRecords() {
 		r.collectMentions(row)
 	}
 	r.checkUnits(r.records[:footerStart])
+	r.describeColumnTexts()
 	r.checkColours(r.records[:footerStart])
 	r.inferSeparator(r.records[:footerStart])
 	r.Rows, r.firstRows = make([]Row, 0, footerStart), make(map[uint32]int, footerStart)

@@ -2,6 +2,7 @@ package sheet
 
 import (
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -64,7 +65,7 @@ func (c Colour) applyTint(tint float64) Colour {
 
 // parseColour reads a colour element of a font or a fill (ECMA-376 part 1, 18.8.19).
 func (p *themePalette) parseColour(attributes []byte, isFont bool) Colour {
-	const maxDarkChannel, maxDarkTint, whiteTheme, blackTheme, red = 0x50, 0.3, 0, 1, 0xff0000
+	const maxDarkTint, whiteTheme, blackTheme = 0.3, 0, 1
 	rgb, rgbError := strconv.ParseUint(getAttributeText(attributes, "rgb"), 16, 32)
 	theme, themeError := strconv.ParseUint(getAttributeText(attributes, "theme"), 10, 8)
 	index, indexError := strconv.ParseUint(getAttributeText(attributes, "indexed"), 10, 8)
@@ -78,19 +79,50 @@ func (p *themePalette) parseColour(attributes []byte, isFont bool) Colour {
 			return accent
 		}
 		return themeColour | Colour(theme)<<8 | Colour(uint8(int(100*tint)))
-	case rgbError != nil && indexError == nil:
-		// The palette starts twice with black, white and red. The system's colours follow its 64 entries.
-		const paletteSize, repeatedCount = 64, 8
-		if index >= paletteSize {
-			return 0
-		}
-		if index >= 2*repeatedCount || index%repeatedCount > 2 {
-			return indexedColour | Colour(index)
-		}
-		rgb = []uint64{0, rgbMask, red}[index%repeatedCount]
-	case rgbError != nil:
+	case rgbError == nil:
+		return convertRGB(rgb, isFont)
+	case indexError == nil:
+		return getPaletteColour(index, isFont)
+	}
+	return 0
+}
+
+// repeatedColourCount is the number of colours with which the indexed palette starts twice.
+const repeatedColourCount = 8
+
+func getPaletteColour(index uint64, isFont bool) Colour {
+	const paletteSize, red = 64, 0xff0000 // The system's colours follow the palette.
+	if index >= paletteSize {
 		return 0
 	}
+	if index >= 2*repeatedColourCount || index%repeatedColourCount > 2 {
+		return indexedColour | Colour(index)
+	}
+	return convertRGB([]uint64{0, rgbMask, red}[index%repeatedColourCount], isFont)
+}
+
+// formatColourNames are the number format directives that equal [Color1] to [Color8].
+var formatColourNames = strings.Fields("[black] [white] [red] [green] [blue] [yellow] [magenta] [cyan]")
+
+// findFormatColour returns the font colour that the tokens of one section of a number format select, or 0.
+func findFormatColour(section []string) Colour {
+	for _, token := range section {
+		token = strings.ToLower(token)
+		if index := slices.Index(formatColourNames, token); index >= 0 {
+			return getPaletteColour(uint64(repeatedColourCount+index), true)
+		}
+		if suffix, isNumbered := strings.CutPrefix(token, "[color"); isNumbered {
+			number, _ := strconv.ParseUint(strings.Trim(suffix, " ]"), 10, 8) // 0 is no colour.
+			if number > 0 {
+				return getPaletteColour(repeatedColourCount+number-1, true)
+			}
+		}
+	}
+	return 0
+}
+
+func convertRGB(rgb uint64, isFont bool) Colour {
+	const maxDarkChannel = 0x50
 	colour := rgbColour | Colour(rgb&rgbMask)
 	if red, green, blue := colour.getChannels(); isFont && max(red, green, blue) <= maxDarkChannel || !isFont && rgb&rgbMask == rgbMask {
 		return 0
@@ -123,8 +155,8 @@ func (t *colourTable) startElement(section, name string, attributes []byte) {
 	case "fills/gradientFill":
 		setLast(t.fills, patternColour)
 	case "fills/fgColor":
-		if t.isSolid {
-			setLast(t.fills, t.theme.parseColour(attributes, false))
+		if colour := t.theme.parseColour(attributes, false); t.isSolid || colour.IsRed() && getOrZero(t.fills, len(t.fills)-1) == patternColour {
+			setLast(t.fills, colour)
 		}
 	case "cellXfs/xf":
 		fillID, _ := strconv.Atoi(getAttributeText(attributes, "fillId")) // The default is the first.

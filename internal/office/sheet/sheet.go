@@ -48,10 +48,18 @@ type Row struct {
 	Cells  []Cell
 	Source []byte // CSV only: the row as written, with its quotes and delimiters
 	Hidden bool
+	// EmptyFills holds the fills of the cells without a value, which Cells omits or leaves zero. It is valid as long as Cells.
+	EmptyFills []EmptyFill
 	// HiddenColumns is indexed like Cells, and can be shorter.
 	HiddenColumns []bool
 	columnFills   []Colour
 	Err           error // the row is malformed; later rows can still be read
+}
+
+// EmptyFill is the fill of a cell without a value. Column is an index like those of Row.Cells, or -1 for the row's own style.
+type EmptyFill struct {
+	Column int
+	Fill   Colour
 }
 
 // GetCell returns the cell at index, or an empty one if index is out of range.
@@ -94,6 +102,11 @@ type worksheetRanges struct{ merged, conditionallyStruck []Range }
 
 // Range is a rectangle of cells. It includes both ends, and has row numbers and column indexes like Row.
 type Range struct{ FirstRow, LastRow, FirstColumn, LastColumn int }
+
+// Contains reports whether the range includes the cell with the given row number and column index.
+func (r Range) Contains(row, column int) bool {
+	return row >= r.FirstRow && row <= r.LastRow && column >= r.FirstColumn && column <= r.LastColumn
+}
 
 // ListMergedRanges returns the ranges that show only their first cell; the others can still have values. A worksheet
 // stores them after its rows, so the result is complete only after a whole iteration of Rows.

@@ -22,7 +22,8 @@ type numberFormat struct {
 	problem         string // dateProblem, percentageProblem or empty
 	label           string // see Cell.Label
 	labelLocale     string
-	isRed           bool   // for every positive number
+	numberColour    Colour // of every positive number
+	textColour      Colour
 	integerTemplate string // see parseIntegerTemplate
 }
 
@@ -144,11 +145,12 @@ func isDigitPlaceholder(token string) bool { return token == "0" || token == "#"
 func parseNumberFormat(code string) (format numberFormat) {
 	var hasDateLetter, hasDigit bool
 	tokens := append(formatToken.FindAllString(code, -1), ";")
+	format.textColour = findFormatColour(findTextSection(tokens))
 	// Without a condition, the first section formats every positive number.
 	if !slices.ContainsFunc(tokens, conditionDirective.MatchString) {
 		end := slices.Index(tokens, ";")
 		tokens, format.integerTemplate = tokens[:end+1], parseIntegerTemplate(tokens[:end])
-		format.isRed = slices.ContainsFunc(tokens, func(token string) bool { return strings.EqualFold(token, "[red]") })
+		format.numberColour = findFormatColour(tokens)
 	}
 	for index, token := range tokens {
 		lower := strings.ToLower(token)
@@ -180,6 +182,19 @@ func parseNumberFormat(code string) (format numberFormat) {
 	}
 	format.label = joinLabelWords(format.label)
 	return format
+}
+
+// findTextSection returns the section that formats text: the one with "@", or the fourth. tokens ends with ";".
+func findTextSection(tokens []string) []string {
+	const textSectionIndex = 3
+	for index := 0; len(tokens) > 0; index++ {
+		end := slices.Index(tokens, ";")
+		if index == textSectionIndex || slices.Contains(tokens[:end], "@") {
+			return tokens[:end]
+		}
+		tokens = tokens[end+1:]
+	}
+	return nil
 }
 
 // joinLabelWords returns each word of literals once, although every section of a format repeats it.

@@ -143,6 +143,11 @@ func (s *rowScanner) startElement(name, attributes []byte) error {
 			return fmt.Errorf("row %d follows row %d", number, s.row.Number)
 		}
 		s.row.Number, s.row.Cells, s.row.Hidden, s.column = number, s.row.Cells[:0], isRowHidden(attributes), 0
+		s.row.EmptyFills = s.row.EmptyFills[:0]
+		if isTrue(getAttribute(attributes, "customFormat")) {
+			styleIndex, _ := strconv.Atoi(string(getAttribute(attributes, "s"))) // The default is the first.
+			s.addEmptyFill(-1, styleIndex)
+		}
 	case "c":
 		s.cellType, s.hasFormula = append(s.cellType[:0], getAttribute(attributes, "t")...), false
 		s.styleIndex, s.effects, s.valueCount = 0, textEffects{}, 0
@@ -164,13 +169,28 @@ func (s *rowScanner) startElement(name, attributes []byte) error {
 	return nil
 }
 
+func (s *rowScanner) addEmptyFill(column, styleIndex int) {
+	if fill := getOrZero(s.book.styles.colours.styles, styleIndex).Fill; fill != 0 && len(s.row.EmptyFills) <= maxColumnCount {
+		s.row.EmptyFills = append(s.row.EmptyFills, EmptyFill{column, fill})
+	}
+}
+
 func (s *rowScanner) endElement(name, text []byte) error {
 	switch string(name) {
 	case "c":
 		cell, gapSize := s.effects.applyTo(s.decodeCell(text)), s.column-1-len(s.row.Cells)
-		colours := getOrZero(s.book.styles.colours.styles, s.styleIndex)
-		if cell.Value == "" && !colours.Fill.IsRed() || gapSize < 0 {
+		if gapSize < 0 {
 			return nil
+		}
+		if cell.Value == "" {
+			s.addEmptyFill(s.column-1, s.styleIndex)
+			return nil
+		}
+		colours, format := getOrZero(s.book.styles.colours.styles, s.styleIndex), s.book.styles.getFormat(s.styleIndex)
+		if cell.Kind == Text {
+			cell.Colours.Font = cmp.Or(cell.Colours.Font, format.textColour)
+		} else {
+			cell.Colours.Font = cmp.Or(cell.Colours.Font, format.numberColour)
 		}
 		cell.IsStruck = cell.IsStruck || s.book.styles.isStruck(s.styleIndex)
 		cell.HasTextEffect = cell.HasTextEffect || cell.IsStruck
@@ -225,7 +245,7 @@ func (s *rowScanner) decodeCell(text []byte) Cell {
 	if format.problem != "" {
 		return Cell{Kind: Invalid, Value: format.problem, display: s.book.formatSerial(string(text), format.problem)}
 	}
-	cell := textEffects{isRed: format.isRed}.applyTo(decodeNumber(string(text)))
+	cell := decodeNumber(string(text))
 	if cell.Label, cell.LabelLocale = format.label, format.labelLocale; cell.Kind == Invalid {
 		cell.display = string(text)
 	} else if !strings.ContainsAny(cell.Value, "-.") {

@@ -83,6 +83,9 @@ func (s *Server) submitList(writer http.ResponseWriter, request *http.Request) {
 	}
 	if list != nil {
 		stored.Source, stored.Notes = list.Source.String(), list.Notices
+		if len(list.Uninterpreted) > 0 {
+			stored.Notes = append(stored.Notes, payout.UninterpretedHeading+": "+strings.Join(list.Uninterpreted, ". "))
+		}
 		stored.Order = wallet.Order{Outputs: list.ListOutputs(), IsList: true, Payout: strings.TrimSpace(request.FormValue("payout"))}
 		stored.Order.Key = selectKey(request)
 	}

@@ -132,6 +132,15 @@ func TestListErrorKeepsTheFileAndOffersItsColumns(t *testing.T) {
 	page.openPath(page.path, `amounts from column B "<i>Sum"`)
 }
 
+func TestReviewOfAListShowsItsRemarks(t *testing.T) {
+	page := openPage(t, buildOfflineConfig())
+	page.openPath("list")
+	page.submitForm("list", nil, fmt.Appendf(nil, "account,amount,note\n%s,1,<i>left the camp\n", ledger.FormatAccount(1)), "<i>left the camp")
+	if strings.Contains(page.body, "<i>") {
+		t.Fatalf("the page has unescaped input:\n%s", page.body)
+	}
+}
+
 func TestViewingNeverQueriesTheNetwork(t *testing.T) {
 	page := openPage(t, buildOfflineConfig())
 	for _, path := range []string{"", "history", "more", "scan", "pay", "list", "request", "verify", "wipe"} {
