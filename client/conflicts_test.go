@@ -19,6 +19,15 @@ func TestCopyWithoutACollisionDoesNotPayAKeyAtAnotherAmount(t *testing.T) {
 	})
 }
 
+func TestCopyWithoutACollisionDoesNotPayAListsKeyToAnotherAccount(t *testing.T) {
+	runWithOlderCopy(t, func(phone *testPhone) { phone.payAndConfirm("invoice", buildList(2, 50)...) }, func(phone *testPhone) {
+		phone.pay("invoice", newOutput(2, 100))
+		phone.n.Require(phone.n.checkSpent(100, 200))
+		phone.payHeldAgain("invoice")
+		phone.n.Require(phone.n.checkSpent(200, 100))
+	})
+}
+
 func TestRequestIsPaidOnceAfterAKeyReplacementAndARestore(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		paySale := func(phone *testPhone) {

@@ -41,13 +41,6 @@ func TestKnownIssueRequestThatVersion3PaidIsPaidAgainAfterAnEqualPurchase(t *tes
 	})
 }
 
-func TestKnownIssueCopyPaysAListsKeyToAnotherAccount(t *testing.T) {
-	runWithOlderCopy(t, func(phone *testPhone) { phone.payAndConfirm("invoice", buildList(2, 50)...) }, func(phone *testPhone) {
-		phone.pay("invoice", newOutput(2, 100))
-		knownissue.ExpectFailure(phone.n.t, phone.n.checkSpent(100, 200))
-	})
-}
-
 func TestKnownIssuePayoutDoesNotWaitForTheUnreadPaymentOfItsKey(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		original := n.connectPhone(0, lossless)

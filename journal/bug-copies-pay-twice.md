@@ -32,7 +32,8 @@ Order records double for single payments, and take 9 B in place of 1 B per row o
 with 60,000 aged accounts peaked at 164 to 165 MB, with a snapshot of 276 MB in place of 142 MB. A list
 is refused and signed again, about four slots later, if its own wallet pays one of its accounts meanwhile. Releasing a started list takes two more slots.
 
-**Still open.** A single payment has no known count, and a list has no order ID. So a single payment conflicts with a list under its key only at one of that list's accounts
-(`TestKnownIssueCopyPaysAListsKeyToAnotherAccount`). Comparing the 24-bit tag alone would hold one in 44,000 payments of an account with 384 such records.
+**A list's key for another account.** A single payment has no known count, and a list has no order ID, so the two conflicted only at one of the list's accounts. A list's first part now
+records its tag, which a single payment under that key also has. Only first parts do, so a chance match holds one payment in 2^24 per recent list; for a library's lists without
+`HasRandomKey`, whose parts all have one first byte, per part. That costs 8 B per such part, and one hash per single payment (`TestCopyWithoutACollisionDoesNotPayAListsKeyToAnotherAccount`).
 
 **Tests.** client/conflicts_test.go, internal/ledger/state/conflicts_test.go, `TestRequestIsPaidOnceThroughAnotherCarrier`.

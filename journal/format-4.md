@@ -27,7 +27,7 @@ block of format 4 sets it. test/upgrade runs from all three releases, and throug
 | Outcome 33 | [Equal issues](bug-expired-proposal.md) |
 | A mix key announcement also signs the mix key of its roster entry | A replayed one restored a replaced key |
 | Durations of at most two years | [Parameters](bug-parameter-limits.md) |
-| Order IDs, with first bytes 12 and 13, section `0xa2` and outcome 44; a known count in every part of a list, with first bytes 14 and 15; row records | [Copies paid twice](bug-copies-pay-twice.md) |
+| Order IDs, with first bytes 12 and 13, section `0xa2` and outcome 44; a known count in every part of a list, with first bytes 14 and 15; row and tag records | [Copies paid twice](bug-copies-pay-twice.md) |
 | The repeat of a rejected payout row says if the payout is closed or has paid the recipient | [Mismatched rows](bug-mismatched-row.md) |
 | A received entry has the order ID of its part | Nothing else ties a direct payment to its sale. It costs 7 B of ID and up to 3 B of sender in a page |
 | `alternative_mixes` | Release 0.3.0 cannot decode it. It needs no rule, since validators now build only blocks of format 4 |

@@ -2,6 +2,7 @@ package state
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -34,10 +35,22 @@ func (e *executor) recordRows(edit *orderEdit, part ledger.Part, rows []ledger.O
 	}
 }
 
-// hasPaidOtherRow reports whether the order of a part with an ID and without a record has paid: under that ID, or
-// without an ID under its tag and to its recipient.
+// recordListTag adds the tag record of part, which has the latest outcomes, if it has paid a row and may be the first of
+// its list. A payment of one row has the tag of that first part.
+func (e *executor) recordListTag(edit *orderEdit, part ledger.Part) {
+	mayBeFirst := e.contents.Check == ledger.CheckTags || e.contents.Check == ledger.CheckListStart
+	if mayBeFirst && e.hasRowRecords() && slices.Contains(e.outcomes[len(e.outcomes)-part.RowCount:], ledger.OutcomeConfirmed) {
+		e.addRecord(edit, e.computeGroupKey(part, nil)|recordPaid)
+	}
+}
+
+// hasPaidOtherRow reports whether the order of a part with an ID and without a record has paid: under that ID, as a list
+// under its tag, or without an ID under its tag and to its recipient.
 func (e *executor) hasPaidOtherRow(edit *orderEdit, part ledger.Part, row ledger.Output) bool {
 	_, found := e.findRecord(edit, buildPaidIDQuery(part.ID))
+	if !found {
+		_, found = e.findRecord(edit, buildGroupQuery(e.computeGroupKey(part, nil)))
+	}
 	if !found {
 		_, found = e.findRecord(edit, buildRowQuery(part.Tag, row.Recipient, false))
 	}

@@ -50,6 +50,26 @@ func TestOrderIDPaysOneRow(t *testing.T) {
 	}
 }
 
+func TestOrderIDConflictsWithAListThatPaidUnderItsTag(t *testing.T) {
+	for _, test := range []struct {
+		check                  ledger.Check
+		amount                 uint64
+		listOutcome, idOutcome ledger.Outcome
+	}{
+		{ledger.CheckTags, 5, ledger.OutcomeConfirmed, ledger.OutcomeOrderConflict},
+		{ledger.CheckListStart, 5, ledger.OutcomeConfirmed, ledger.OutcomeOrderConflict},
+		{ledger.CheckListStart, 1000, ledger.OutcomeInsufficientFunds, ledger.OutcomeConfirmed},
+		{ledger.CheckRecipients, 5, ledger.OutcomeConfirmed, ledger.OutcomeConfirmed},
+	} {
+		f, row := newFixture(t, 4, 100), ledger.Output{Recipient: 3, Amount: 7}
+		f.requireOutcomes(f.signChecked(0, test.check, 0, 1, buildRows(1, 1000, 2, test.amount)...), ledger.OutcomeInsufficientFunds, test.listOutcome)
+		f.reloadSnapshot()
+		f.requireOutcomes(f.signPart(0, 1, ledger.Part{Tag: ledger.OrderTag{1}, ID: ledger.OrderID{1}}, row), test.idOutcome)
+		f.requireOutcomes(f.signPart(0, 2, ledger.Part{Tag: ledger.OrderTag{1}, ID: ledger.OrderID{2}, IsForced: true}, row), ledger.OutcomeConfirmed)
+		f.requireOutcomes(f.signPart(0, 3, ledger.Part{Tag: ledger.OrderTag{2}, ID: ledger.OrderID{3}}, row), ledger.OutcomeConfirmed)
+	}
+}
+
 func TestCancellationOfAnOrderIDHasPrecedence(t *testing.T) {
 	for _, isForced := range []bool{false, true} {
 		f, row := newFixture(t, 2, 100), ledger.Output{Recipient: 1, Amount: 1}

@@ -15,7 +15,8 @@ import (
 //	ID     H(ID) (40), H(row) (16)                              0xc0 + 4 * the next 4 bits of H(row) + the result
 //	list   sent entry's index                                   0xff
 //
-// A group is up to recordRowCount rows of a part without an ID. A row that its payout had paid counts as paid.
+// A group is up to recordRowCount rows of a part without an ID. A row that its payout had paid counts as paid. A list's
+// tag record is the group record of a part with that tag and no rows.
 type orderRecord uint64
 
 const (

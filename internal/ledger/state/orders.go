@@ -95,6 +95,7 @@ func (e *executor) executeParts() {
 			}
 			key += recordStep
 		}
+		e.recordListTag(edit, part)
 	}
 }
 
