@@ -4,7 +4,7 @@
 has that roster, and only a line in the guide had them erased.
 
 **Fix.** A validator replaces the seed in `keys/identity.json` by its public key once that key was in an earlier roster, is not in the
-latest, and a third of the latest has held the transition for two minutes. A key that waits to join was in no roster, and stays. The link key stays too, so the validator still starts and serves lookups.
+latest, and a third of the latest has had a later block for two minutes. A key that waits to join was in no roster, and stays. The link key stays too, so the validator still starts and serves lookups.
 `roster submit` refuses a retired key. That is no rule of the chain, since old blocks may hold a readmission; a validator that finds its
 erased key in a later roster stops with an error.
 

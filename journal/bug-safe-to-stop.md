@@ -18,5 +18,7 @@
 **A wiped member that joined after genesis** was "not a member" until it had replayed its admission (read by a language-model tester). It is now not safe to stop once it
 knows a roster that holds it. `TestMemberThatHasNotReachedItsAdmissionIsNotSafeToStop`.
 
-**Open.** The handover checks the transition, and not its block. A lookup reply, which is all that a removed validator gets, has no height, so a fix needs a new
-message. None was tried. `TestKnownIssueRemovedValidatorMayStopBeforeItsSuccessorsHoldTheBlock`.
+**The handover checked the transition, and not its block** (found by a language-model tester). Successors that had only looked up the certificate let the holders of the
+block stop. A removed validator now sends the phones' status request, and waits until a third of the latest roster claims a height above the transition. One of them is
+honest, so a quorum of that roster has voted there, and has stored the block. A claim of the transition's own height would not do, since a validator reports a block before
+it writes it. **Cost:** while the new roster is halted right after the change, no outsider is safe to stop. `TestRemovedValidatorWaitsUntilItsSuccessorsHoldTheBlock`.

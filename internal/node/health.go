@@ -91,7 +91,7 @@ func (s *Status) findStopObstacle() string {
 	}
 	switch {
 	case s.HandoverPending:
-		return "the new roster is not yet known to hold the last roster change, whose only certificate may be here"
+		return "the new roster is not yet known to have a block after the last roster change, whose only copy may be here"
 	case s.Name == "" && s.isInLatestRoster:
 		return "it is a member that has not caught up, so it cannot tell whether the others need it"
 	case s.Name == "" || s.Removed:

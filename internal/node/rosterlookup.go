@@ -70,14 +70,21 @@ func listAddresses(peer mesh.Peer) []netip.AddrPort {
 	return append([]netip.AddrPort{peer.Address}, peer.Alternatives...)
 }
 
-// checkHandover reports whether the validator is outside the latest roster, and less than a third of that roster is
-// known to hold the transition to it. The validator may then hold its only certificate. unconfirmed lists whom to ask.
+// checkHandover reports whether the validator is outside the latest roster, and less than a third of that roster claims a
+// block above the transition to it. Such a block shows that a quorum of that roster has stored the transition's block,
+// whose only copy may otherwise be here. unconfirmed lists whom to ask.
 func (n *Node) checkHandover() (isPending bool, unconfirmed []netip.AddrPort) {
 	links, peers := n.links.Load(), n.transport.peers.Load()
 	if _, isMember := links.Latest.FindVoteKey(n.signer.PublicKey()); isMember || links.Latest.Epoch == 0 {
 		return false, nil
-	} else if peers == nil {
+	}
+	encoded, _ := n.replica.ReadTransition(links.Latest.Epoch - 1) // A missing transition fails to decode.
+	transition, err := wire.Decode(encoded, chain.ReadTransition)
+	if peers == nil || err != nil {
 		return true, nil
+	}
+	hasLaterBlock := func(address netip.AddrPort) bool {
+		return n.transport.finder.GetClaimedHeight(address) > transition.Proof.Header.Height
 	}
 	stakes := make(map[chain.Key]uint64)
 	for _, member := range links.Latest.Members {
@@ -85,9 +92,9 @@ func (n *Node) checkHandover() (isPending bool, unconfirmed []netip.AddrPort) {
 	}
 	var holderStake uint64
 	for _, peer := range *peers {
-		if addresses := listAddresses(peer); slices.ContainsFunc(addresses, n.transport.finder.HoldsLastTransition) {
+		if addresses := listAddresses(peer); slices.ContainsFunc(addresses, hasLaterBlock) {
 			holderStake += stakes[peer.LinkKey]
-		} else {
+		} else if stakes[peer.LinkKey] > 0 {
 			unconfirmed = append(unconfirmed, addresses...)
 		}
 	}

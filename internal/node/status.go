@@ -35,8 +35,8 @@ type Status struct {
 	isInLatestRoster  bool
 	// KeyErased reports that the validator has erased its vote key after its removal.
 	KeyErased bool `json:"key_erased,omitempty"`
-	// HandoverPending reports that the validator is outside the latest roster, and may hold the only certificate of the
-	// change to it.
+	// HandoverPending reports that the validator is outside the latest roster, and may hold the only copy of the block
+	// that began it.
 	HandoverPending bool `json:"handover_pending,omitempty"`
 	// Condition is what the validator has measured of its own link and disk, or empty.
 	Condition string `json:"condition,omitempty"`

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -124,13 +125,13 @@ func TestKnownIssueValidatorThatIsRemovedWhileOfflineKeepsItsVoteKey(t *testing.
 }
 
 // The new roster consists of validators that get only lookups from the old one.
-func TestKnownIssueRemovedValidatorMayStopBeforeItsSuccessorsHoldTheBlock(t *testing.T) {
-	var violation error
-	Run(t, 4, func(_ *testing.T, n *Network) {
+func TestRemovedValidatorWaitsUntilItsSuccessorsHoldTheBlock(t *testing.T) {
+	Run(t, 4, func(t *testing.T, n *Network) {
 		change := chain.RosterChange{Upsert: []chain.Member{n.startCandidate(1), n.startCandidate(1), n.startCandidate(1)}}
+		var isHealed atomic.Bool
 		fault := new(linkFault(func(_ bool, datagram udp.Datagram) (time.Duration, bool) {
 			isSuccessor := slices.ContainsFunc(change.Upsert, func(member chain.Member) bool { return member.Address == datagram.Address.String() })
-			return 0, isSuccessor && !phonelink.IsDatagram(datagram.Data)
+			return 0, !isHealed.Load() && isSuccessor && !phonelink.IsDatagram(datagram.Data)
 		}))
 		for index := range n.Genesis.Members {
 			n.restartWithFaultyLink(index).Store(fault)
@@ -140,11 +141,15 @@ func TestKnownIssueRemovedValidatorMayStopBeforeItsSuccessorsHoldTheBlock(t *tes
 		}
 		n.submitChange(change)
 		time.Sleep(time.Minute)
-		if status := n.GetStatus(0); n.GetStatus(4).Height+n.GetStatus(5).Height+n.GetStatus(6).Height == 0 && status.MayStop() {
-			violation = errors.New("a removed validator may stop, although no successor has a block")
+		if status, heightSum := n.GetStatus(0), n.GetStatus(4).Height+n.GetStatus(5).Height+n.GetStatus(6).Height; heightSum > 0 || status.MayStop() {
+			t.Fatalf("the successors hold %d blocks and MayStop is %v, expected 0 and false", heightSum, status.MayStop())
 		}
+		isHealed.Store(true)
+		n.WaitForStatus(0, "the handover", func(status node.Status) bool { return status.MayStop() })
+		n.StopValidators(0, 1, 2, 3)
+		height := n.GetStatus(4).Height
+		n.WaitForStatus(4, "two more blocks", func(status node.Status) bool { return status.Height >= height+2 })
 	})
-	knownissue.ExpectFailure(t, violation)
 }
 
 func TestValidatorKeepsItsVoteKeyWhileItWaitsToJoin(t *testing.T) {

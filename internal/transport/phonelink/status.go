@@ -12,7 +12,8 @@ const (
 	statusSize       = statusHeaderSize + 1 + 8
 )
 
-// PeerStatus is a validator's unauthenticated claim. It only tells a phone whether a handshake is worth its data.
+// PeerStatus is a validator's unauthenticated claim. It tells a phone whether a handshake is worth its data, and a
+// removed validator whether its successors have continued the chain.
 type PeerStatus struct {
 	Height uint64
 	// IsAvailable is set by an entry that accepts phones and is not isolated.
@@ -47,6 +48,11 @@ func (r StatusRequest) ReadResponse(datagram []byte) (status PeerStatus, matches
 	}
 	fields := datagram[statusHeaderSize:]
 	return PeerStatus{IsAvailable: fields[0]&1 != 0, Height: binary.BigEndian.Uint64(fields[1:])}, true
+}
+
+// IsStatusResponse reports whether datagram has the type of a status response.
+func IsStatusResponse(datagram []byte) bool {
+	return len(datagram) > 0 && datagram[0] == typeStatusResponse
 }
 
 func (s *Server) answerStatus(received request) {

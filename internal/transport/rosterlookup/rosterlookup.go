@@ -40,7 +40,7 @@ type Config struct {
 	// AddTransition verifies and stores an encoded transition, and reports whether it was the missing one.
 	AddTransition func(ctx context.Context, transition []byte) bool
 	Send          func(udp.Datagram)
-	// ListPossibleHolders returns the addresses to ask whether they hold the validator's last transition. It may be nil.
+	// ListPossibleHolders returns the addresses to ask for the height of their last block. It may be nil.
 	ListPossibleHolders func() []netip.AddrPort
 	// While IsHalted holds, a target may be on another chain with as many epochs. One is then asked for a transition that
 	// the validator holds, which is passed to CompareTransition. Both may be nil.
@@ -55,8 +55,13 @@ type Finder struct {
 
 	mutex     sync.Mutex
 	downloads map[downloadKey]*download
-	// heldCounts holds the number of transitions that each of ListPossibleHolders has claimed.
-	heldCounts map[netip.AddrPort]uint32
+	// heightClaims has an entry for each address that ListPossibleHolders has returned and that has been asked.
+	heightClaims map[netip.AddrPort]heightClaim
+}
+
+type heightClaim struct {
+	request phonelink.StatusRequest
+	height  uint64 // in the latest response
 }
 
 type downloadKey struct {
@@ -69,19 +74,14 @@ type downloadKind uint8
 const (
 	fromRequester downloadKind = iota
 	fromTarget
-	fromPossibleHolder // only the first chunk
 	forComparison
 )
 
 func (k downloadKey) selectEpoch(missingEpoch uint32) uint32 {
-	switch k.kind {
-	case fromPossibleHolder:
-		return missingEpoch - 1
-	case forComparison:
+	if k.kind == forComparison {
 		return rand.N(missingEpoch)
-	default:
-		return missingEpoch
 	}
+	return missingEpoch
 }
 
 func (k downloadKey) isObsolete(d *download, missingEpoch uint32) bool {
@@ -102,28 +102,54 @@ type download struct {
 
 // New returns a Finder that polls nobody until Run is called.
 func New(config Config) *Finder {
-	return &Finder{config: config, finished: make(chan struct{}, 1), downloads: make(map[downloadKey]*download), heldCounts: make(map[netip.AddrPort]uint32)}
+	return &Finder{config: config, finished: make(chan struct{}, 1), downloads: make(map[downloadKey]*download), heightClaims: make(map[netip.AddrPort]heightClaim)}
 }
 
-// HoldsLastTransition reports whether address, one of ListPossibleHolders, has served the validator's last transition.
-func (f *Finder) HoldsLastTransition(address netip.AddrPort) bool {
+// GetClaimedHeight returns the height that address, one of ListPossibleHolders, has claimed for its last block, or 0.
+func (f *Finder) GetClaimedHeight(address netip.AddrPort) uint64 {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.heldCounts[address] >= f.config.GetMissingEpoch()
+	return f.heightClaims[address].height
 }
 
-// HandleDatagram inspects a datagram of the phone link, and reports whether it is a lookup response, which is for the
+func (f *Finder) requestHeight(address netip.AddrPort) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	claim := f.heightClaims[address]
+	if claim.request == nil {
+		claim.request = phonelink.NewStatusRequest(false)
+		f.heightClaims[address] = claim
+	}
+	f.config.Send(udp.Datagram{Address: address, Data: slices.Clone(claim.request)})
+}
+
+// recordHeight reports whether datagram answers a requestHeight.
+func (f *Finder) recordHeight(datagram udp.Datagram) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	claim, isAsked := f.heightClaims[datagram.Address]
+	if !isAsked {
+		return false
+	}
+	status, matches := claim.request.ReadResponse(datagram.Data)
+	if matches {
+		f.heightClaims[datagram.Address] = heightClaim{claim.request, status.Height}
+	}
+	return matches
+}
+
+// HandleDatagram inspects a datagram of the phone link, and reports whether it is a response that is for the
 // Finder alone. It sends at most one request, which is no larger than the datagram.
 func (f *Finder) HandleDatagram(datagram udp.Datagram) (isConsumed bool) {
 	if epoch, isRequest := phonelink.ParseLookupRequest(datagram.Data); isRequest && epoch > f.config.GetMissingEpoch() {
 		f.sendRequest(getRequesterKey(datagram.Address), udp.Datagram{Address: datagram.Address, Local: datagram.Local})
 	}
 	if !phonelink.IsLookupResponse(datagram.Data) {
-		return false
+		return phonelink.IsStatusResponse(datagram.Data) && f.recordHeight(datagram)
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	for _, key := range [...]downloadKey{{datagram.Address, fromTarget}, {datagram.Address, fromPossibleHolder}, {datagram.Address, forComparison}, getRequesterKey(datagram.Address)} {
+	for _, key := range [...]downloadKey{{datagram.Address, fromTarget}, {datagram.Address, forComparison}, getRequesterKey(datagram.Address)} {
 		if d := f.downloads[key]; d != nil && d.transition == nil && d.lookup.MatchesResponse(datagram.Data) {
 			f.addResponse(key, d, datagram.Data)
 		}
@@ -134,9 +160,6 @@ func (f *Finder) HandleDatagram(datagram udp.Datagram) (isConsumed bool) {
 func (f *Finder) addResponse(key downloadKey, d *download, response []byte) {
 	d.expiry = time.Now().Add(downloadTimeout)
 	switch transition, isFinished := d.lookup.AddResponse(response); {
-	case key.kind == fromPossibleHolder && len(transition) > 0:
-		f.heldCounts[key.address] = d.epoch + 1
-		delete(f.downloads, key)
 	case !isFinished:
 		f.requestChunk(d)
 	case len(transition) == 0:
@@ -220,14 +243,24 @@ func (f *Finder) pollTargets() {
 		f.pollSample(forComparison, targets[rand.IntN(len(targets)):][:1])
 	}
 	if f.config.ListPossibleHolders != nil {
-		f.pollSample(fromPossibleHolder, slices.DeleteFunc(f.config.ListPossibleHolders(), f.HoldsLastTransition))
+		for _, address := range drawSample(f.config.ListPossibleHolders()) {
+			f.requestHeight(address)
+		}
 	}
 }
 
 func (f *Finder) pollSample(kind downloadKind, targets []netip.AddrPort) {
-	for _, index := range rand.Perm(len(targets))[:min(len(targets), maxPollCount)] {
-		f.sendRequest(downloadKey{targets[index], kind}, udp.Datagram{Address: targets[index]})
+	for _, address := range drawSample(targets) {
+		f.sendRequest(downloadKey{address, kind}, udp.Datagram{Address: address})
 	}
+}
+
+// drawSample returns up to maxPollCount of targets.
+func drawSample(targets []netip.AddrPort) (sample []netip.AddrPort) {
+	for _, index := range rand.Perm(len(targets))[:min(len(targets), maxPollCount)] {
+		sample = append(sample, targets[index])
+	}
+	return sample
 }
 
 // takeFinished discards the obsolete downloads, and removes and returns a complete one, or nil.
