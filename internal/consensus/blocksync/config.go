@@ -53,8 +53,8 @@ type Host interface {
 	InstallCandidate(block *Block)
 	// InstallBlock receives the certified block of the next height.
 	InstallBlock(block *Block)
-	// HasAbandonedOtherChains reports whether the last restart is one that the operator has approved after a fork.
-	HasAbandonedOtherChains() bool
+	// GetResumedEpoch returns the roster epoch that the latest restart after a fork has begun, or 0.
+	GetResumedEpoch() uint32
 	// PreserveState stores the current state for good. It precedes a snapshot that may be of another chain.
 	PreserveState()
 	// InstallSnapshot returns an error if content does not match proof, which is verified.

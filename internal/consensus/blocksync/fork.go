@@ -180,7 +180,7 @@ func (c *Client) CompareTransition(transition chain.Transition) error {
 	if epoch >= rosters.GetEpoch() || rosters.transitions[epoch].Proof.Header.RosterHash == transition.Proof.Header.RosterHash {
 		return nil
 	}
-	if c.host.HasAbandonedOtherChains() && rosters.transitions[epoch].Proof.Header.Height <= c.roster.RestartHeight {
+	if epoch < c.host.GetResumedEpoch() {
 		return nil
 	}
 	roster, err := rosters.GetRoster(epoch)
@@ -204,19 +204,30 @@ func (c *Client) AbandonLaterTransitions() error {
 	return rosters.deleteTransitions(c.roster.Epoch)
 }
 
+// IsAbandonedBlock reports whether hash is that of the block of a transition that AbandonLaterTransitions has deleted.
+func (c *Client) IsAbandonedBlock(hash chain.Hash) bool {
+	return c.abandonedTransition.Height > 0 && hash == c.abandonedTransition.Hash()
+}
+
 // The keys and stakes of an abandoned chain are usually those of the chosen one, so its certificates verify. Its headers
 // name other rosters than the restart has produced. They are false data, since any member can keep and serve them.
 
-// isAbandonedHeader reports whether header names a roster that has ended by its height, after the operator has
-// abandoned the other chains.
+// isAbandonedHeader reports whether the operators have abandoned the other chains, and header names either no roster of
+// this chain, or one from before their restart that has ended by its height. A header that names a later roster of this
+// chain descends from that restart, so its conflict is a new fork.
 func (c *Client) isAbandonedHeader(header chain.Header) bool {
-	return c.host.HasAbandonedOtherChains() && c.config.Rosters.checkEpoch(header) != nil
+	resumedEpoch := c.host.GetResumedEpoch()
+	if resumedEpoch == 0 {
+		return false
+	}
+	roster, err := c.config.Rosters.GetRoster(header.RosterEpoch)
+	return err != nil || roster.Hash() != header.RosterHash || header.RosterEpoch < resumedEpoch && c.config.Rosters.checkEpoch(header) != nil
 }
 
 // isAbandonedNextBlock reports whether block neither names the current roster nor changes it, after the operator has
 // abandoned the other chains.
 func (c *Client) isAbandonedNextBlock(block *Block) bool {
-	if !c.host.HasAbandonedOtherChains() {
+	if c.host.GetResumedEpoch() == 0 {
 		return false
 	}
 	roster := c.roster

@@ -73,6 +73,16 @@ func (h *RosterHistory) extendTransitions() {
 // GetEpoch returns the highest epoch whose roster is known.
 func (h *RosterHistory) GetEpoch() uint32 { return uint32(len(h.transitions)) }
 
+// FindRestart returns the header of the first restart block from minHeight to maxHeight.
+func (h *RosterHistory) FindRestart(minHeight, maxHeight uint64) (header chain.Header, found bool) {
+	for index := range h.transitions {
+		if height := h.transitions[index].Change.RestartHeight; height > 0 && minHeight <= height && height <= maxHeight {
+			return h.transitions[index].Proof.Header, true
+		}
+	}
+	return header, false
+}
+
 // GetContentLimit bounds the content of a block that any known roster has signed.
 func (h *RosterHistory) GetContentLimit() int { return ComputeContentLimit(h.maxBlockBytes) }
 

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"encoding/binary"
 	"errors"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
@@ -43,4 +44,24 @@ func (e *ForkEvidence) Verify(scheme chain.Scheme, chainID chain.Hash, roster *c
 		return err
 	}
 	return e.Upper.Verify(scheme, chainID, roster)
+}
+
+// ResumedChain names a restart block with which the operators have abandoned every chain that lacks it. The zero value means none.
+type ResumedChain struct {
+	RestartHeight uint64
+	RestartBlock  chain.Hash
+}
+
+func (c ResumedChain) appendTo(buffer []byte) []byte {
+	if buffer = binary.AppendUvarint(buffer, c.RestartHeight); c.RestartHeight == 0 {
+		return buffer
+	}
+	return append(buffer, c.RestartBlock[:]...)
+}
+
+func readResumedChain(reader *wire.Reader) (c ResumedChain) {
+	if c.RestartHeight = reader.Bounded(maxHeight); c.RestartHeight > 0 {
+		c.RestartBlock = chain.ReadHash(reader)
+	}
+	return c
 }

@@ -30,6 +30,8 @@ type Probe struct {
 	RosterEpoch uint32
 	// Signed holds the height, round and step that the sender's signing state had when the process started.
 	Signed chain.Vote
+	// Resumed is that of the sender's chain. A receiver on another chain replies as an empty disk does.
+	Resumed ResumedChain
 }
 
 // GetKind implements Message.
@@ -37,13 +39,14 @@ func (*Probe) GetKind() Kind { return KindProbe }
 
 func (p *Probe) appendTo(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(buffer, p.Nonce), p.RosterEpoch)
-	return appendInteger(binary.BigEndian.AppendUint32(binary.AppendUvarint(buffer, p.Signed.Height), p.Signed.Round), int(p.Signed.Type))
+	buffer = appendInteger(binary.BigEndian.AppendUint32(binary.AppendUvarint(buffer, p.Signed.Height), p.Signed.Round), int(p.Signed.Type))
+	return p.Resumed.appendTo(buffer)
 }
 
 func (p *Probe) readFrom(reader *wire.Reader) {
 	*p = Probe{reader.Uint64(), reader.Uint32(), chain.Vote{
 		Height: reader.Bounded(maxHeight), Round: reader.Uint32(), Type: chain.VoteType(readInteger(reader, int(chain.Precommit))),
-	}}
+	}, readResumedChain(reader)}
 }
 
 // SignerKey is the vote key of one signer of a witness.

@@ -105,6 +105,8 @@ type Status struct {
 	Certificates []*Certificate
 	// UnixMilliseconds is the sender's network time, or 0.
 	UnixMilliseconds int64
+	// Resumed is that of the sender's chain.
+	Resumed ResumedChain
 }
 
 // GetKind implements Message.
@@ -116,7 +118,7 @@ func (s *Status) appendTo(buffer []byte) []byte {
 	buffer = appendInteger(binary.AppendUvarint(buffer, s.Snapshot.Height), s.Snapshot.Size)
 	buffer = binary.BigEndian.AppendUint32(buffer, s.Snapshot.RosterEpoch)
 	buffer = wire.AppendList(wire.AppendList(buffer, s.Votes), s.Certificates)
-	return binary.BigEndian.AppendUint64(buffer, uint64(s.UnixMilliseconds))
+	return s.Resumed.appendTo(binary.BigEndian.AppendUint64(buffer, uint64(s.UnixMilliseconds)))
 }
 
 func (s *Status) readFrom(reader *wire.Reader) {
@@ -127,5 +129,5 @@ func (s *Status) readFrom(reader *wire.Reader) {
 		Votes:        wire.ReadList(reader, maxStatusVotes, readVote),
 		Certificates: wire.ReadList(reader, maxStatusCertificates, readCertificate),
 	}
-	s.UnixMilliseconds = int64(reader.Uint64())
+	s.UnixMilliseconds, s.Resumed = int64(reader.Uint64()), readResumedChain(reader)
 }

@@ -1,14 +1,12 @@
 package replica
 
 import (
-	"encoding/binary"
 	"errors"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/blocksync"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
-	"github.com/bilvana/mixledger/internal/consensus/signer"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
@@ -17,7 +15,6 @@ import (
 
 const (
 	forkFileName       = "fork.bin"
-	abandonFileName    = "abandon-height.bin"
 	forkRepeatInterval = 10 * time.Second
 )
 
@@ -69,23 +66,4 @@ func (g *guard) repeatForkEvidence() {
 		g.clock.wakeAt(g.nextForkBroadcast)
 		g.outbox.broadcast(g.roster.Occupied(), PriorityVote, false, g.forkEvidence)
 	}
-}
-
-// abandonOtherChains durably records the operator's approval of a restart at height after a fork.
-func (g *guard) abandonOtherChains(height uint64) {
-	g.abandonHeight = height
-	g.recordError(vfs.WriteFileAtomic(g.config.FS, abandonFileName, binary.AppendUvarint(nil, height)))
-	g.signer.AbandonLostVotes()
-}
-
-// loadAbandonHeight gives 0 for a missing or unreadable file, so that a block of another chain stops the validator.
-func (g *guard) loadAbandonHeight() {
-	data, _ := vfs.ReadFile(g.config.FS, abandonFileName)
-	g.abandonHeight, _ = binary.Uvarint(data)
-}
-
-// hasAbandonedOtherChains reports whether the last restart block is one that the approval of abandonHeight covers.
-func (g *guard) hasAbandonedOtherChains() bool {
-	height := g.roster.RestartHeight
-	return g.abandonHeight > 0 && g.abandonHeight <= height && height < g.abandonHeight+signer.ApprovalSpan
 }

@@ -24,6 +24,9 @@ type guard struct {
 	witnesses *signer.WitnessFile
 	isBehind  func() bool
 	links     *blocksync.Links
+	rosters   *blocksync.RosterHistory
+	// isAbandonedBlock is blocksync.Client.IsAbandonedBlock.
+	isAbandonedBlock func(chain.Hash) bool
 	// approvalsV2 holds what the validator has signed for restarts with an earlier release.
 	approvalsV2 []approvalV2
 	// isInRestartRound means that the machine is in a restart round, or that a third of the stake claims to be.
@@ -31,8 +34,11 @@ type guard struct {
 	// forkEvidence is verified, and savedForkEvidence is not yet. Either may be nil, or of another roster.
 	forkEvidence, savedForkEvidence *protocol.ForkEvidence
 	nextForkBroadcast               time.Time
-	// abandonHeight is the height of the operator's latest approval of a restart after a fork, or 0.
+	// abandonHeight is the height of the latest approval of a restart after a fork, or 0. resumed names the block of that
+	// restart, and resumedEpoch the roster after it. Both are zero until that block is saved.
 	abandonHeight uint64
+	resumed       protocol.ResumedChain
+	resumedEpoch  uint32
 
 	permission             permission // at the latest update
 	nextProbe, announcedAt time.Time
@@ -49,6 +55,8 @@ func (g *guard) setTip(t *tip) {
 	})
 	g.witnesses.Restore()
 	g.adoptSavedForkEvidence()
+	g.updateResumedChain()
+	g.adoptResumedClaims()
 }
 
 // maySign reports whether the validator may vote and propose in an ordinary round of the current height. Only a
@@ -85,7 +93,10 @@ func (g *guard) answerProbe(from chain.ValidatorID, probe *protocol.Probe) bool 
 	}
 	g.peers.setVoting(from, false)
 	reply, priority := g.signer.AnswerProbe(g.roster.Members[from].VoteKey, probe), PriorityVote
-	if len(reply.Keys) > 0 {
+	if g.isAbandonedBy(probe.Resumed) {
+		// A vote does not name its chain, so the sender would take this chain's witnesses for lost votes.
+		reply = &protocol.ProbeReply{Nonce: probe.Nonce, Disk: protocol.DiskStale}
+	} else if len(reply.Keys) > 0 {
 		priority = PrioritySync // Any member can ask for this reply, which is large.
 	}
 	g.outbox.send(from, priority, reply)
@@ -129,7 +140,9 @@ func (g *guard) sendProbe() {
 		probe, recipients := g.signer.BuildProbe()
 		g.nextProbe = g.clock.now.Add(max(probeInterval, time.Duration(recipients.Count())*probeSpacing))
 		g.clock.wakeAt(g.nextProbe)
-		g.outbox.broadcast(recipients, PriorityVote, isFirst, probe)
+		message := *probe
+		message.Resumed = g.resumed
+		g.outbox.broadcast(recipients, PriorityVote, isFirst, &message)
 	}
 }
 
@@ -148,7 +161,7 @@ func (g *guard) announceVoting(position protocol.Position, offer protocol.Snapsh
 	}
 	g.announcedAt, g.wasVoting = g.clock.now, isVoting
 	g.clock.wakeAt(g.clock.now.Add(g.peers.scaleInterval(statusInterval)))
-	status := &protocol.Status{Position: position, Voting: g.maySignIn(position.Round), Reply: true, Snapshot: offer}
+	status := &protocol.Status{Position: position, Voting: g.maySignIn(position.Round), Reply: true, Snapshot: offer, Resumed: g.resumed}
 	g.outbox.broadcast(g.roster.Occupied(), PriorityVote, hasChanged, status)
 }
 

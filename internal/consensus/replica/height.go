@@ -124,7 +124,7 @@ func (h *heightState) handleVote(from chain.ValidatorID, vote *protocol.Vote) {
 
 func (h *heightState) handleCertificate(from chain.ValidatorID, certificate *protocol.Certificate) {
 	content := certificate.Vote
-	if h.certificates.get(tendermint.Round(content.Round), content.Type) != nil {
+	if h.certificates.get(tendermint.Round(content.Round), content.Type) != nil || h.guard.isAbandonedBlock(content.Block) {
 		return
 	}
 	if h.roster.VerifyQuorum(h.config.Scheme, certificate.Signers, content.SignBytes(h.chainID), certificate.Signature) != nil {

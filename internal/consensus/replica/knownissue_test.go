@@ -105,79 +105,14 @@ func TestKnownIssuePowerLossOnAllErasesARecentWitness(t *testing.T) {
 	knownissue.ExpectFailure(t, checkWitnessAfterPowerLoss(t, 500*time.Millisecond))
 }
 
-// A vote does not name its roster, so one of the abandoned chain is a valid witness.
-func TestKnownIssueWitnessesOfAnAbandonedChainHaltTheChosenOne(t *testing.T) {
+// A vote does not name its chain, so one of the abandoned chain is a valid witness.
+func TestKnownIssueFaultyMemberHaltsTheChosenChainWithVotesOfTheAbandonedOne(t *testing.T) {
 	n := startLateMember(t, 30)
-	takeBackups(n.nodes[0], n.nodes[1], n.nodes[3])()
-	height := n.nodes[3].getHeight()
-	var violation error
-	if n.runFor(2 * time.Minute); n.nodes[3].getHeight() <= height+1 {
-		violation = fmt.Errorf("the chosen chain halts at height %d", height)
-	}
-	knownissue.ExpectFailure(t, violation)
-}
-
-// The transition's certificate has decided the height. The rest of the test follows the operator guide.
-func TestKnownIssueAbandonedTransitionOfTheNextHeightNeedsASecondApproval(t *testing.T) {
-	n, node := startForkedNetwork(t, 3)
-	n.changeRoster(chain.RosterChange{Remove: []string{n.genesis.Members[3].Name}})
-	n.storeTransitions(node, n.nodes[1])
-	n.approveChainOf(node, n.nodes[:3]...)
-	var violation error
-	if n.runFor(time.Minute); n.getHeight() == 3 {
-		violation = errors.New("no restart block follows the approvals")
-		restore := takeBackups(n.nodes...)
-		for _, member := range n.nodes {
-			member.stop()
+	n.filter = func(from, _ chain.ValidatorID, message protocol.Message) bool {
+		if reply, isReply := message.(*protocol.ProbeReply); isReply && from == 2 {
+			reply.Witness = n.nodes[2].store.getCertificate()
 		}
-		n.runFor(slotLength)
-		restore()
-		n.runFor(time.Minute)
-		for _, member := range n.nodes {
-			n.requireNoError(member.ApproveRestartAfterFork(n.now, 4))
-		}
+		return true
 	}
-	n.requireResumed()
-	knownissue.ExpectFailure(t, violation)
-}
-
-// findStopByLateMember starts late, which holds an abandoned chain of blockCount blocks, and returns the failure of observer.
-func (n *testNetwork) findStopByLateMember(late, observer *testNode, blockCount uint64) error {
-	for _, node := range n.nodes {
-		node.isFailureExpected = true
-	}
-	late.start()
-	delete(n.hashes, late.getHeight()) // The start has reported its last block.
-	n.runFor(time.Duration(blockCount) * slotLength)
-	return observer.failure
-}
-
-// The stored approval covers only the restart block that followed it.
-func TestKnownIssueLateMemberOfAnAbandonedChainStopsTheOthersAfterASecondRestart(t *testing.T) {
-	const blockCount = 30
-	n, node := startForkedNetwork(t, blockCount)
-	late := n.nodes[2]
-	late.stop()
-	n.resumeChainOf(node, n.nodes[:2]...)
-	n.approveRestart(n.listRunning()...)
-	n.requireResumed()
-	knownissue.ExpectFailure(t, n.findStopByLateMember(late, node, blockCount))
-}
-
-// An approval after the restart block is refused as complete, and so is not stored.
-func TestKnownIssueLateMemberOfAnAbandonedChainStopsALateApprover(t *testing.T) {
-	const blockCount = 30
-	first, n := startNetwork(t, 7), startNetwork(t, 7)
-	first.runLoadedBlocks(3)
-	holder, late, approver := n.nodes[6], n.nodes[5], n.nodes[4]
-	holder.stop()
-	n.runToHeight(blockCount, time.Hour)
-	holder.fs, n.hashes[3] = first.nodes[6].fs.Clone(), first.hashes[3]
-	late.stop()
-	approver.stop()
-	n.resumeChainOf(holder, n.nodes[:4]...)
-	approver.restartWith(vfs.NewMemory())
-	n.runBlocks(3)
-	_ = approver.ApproveRestartAfterFork(n.now, 4) // A fix may accept or refuse it.
-	knownissue.ExpectFailure(t, n.findStopByLateMember(late, approver, blockCount))
+	knownissue.ExpectFailure(t, n.findHaltAfterProcessStarts())
 }

@@ -81,7 +81,7 @@ func (r *Replica) openFiles() (err error) {
 		Blocks: s.blocks, Rosters: s.rosters, Snapshots: s.snapshots,
 	}
 	r.sync, r.server = blocksync.NewClient(syncConfig, syncHost{r}), blocksync.NewServer(syncConfig, config.UplinkBitsPerSecond, syncHost{r}.findRecord)
-	g.isBehind = r.sync.IsBehind
+	g.rosters, g.isBehind, g.isAbandonedBlock = s.rosters, r.sync.IsBehind, r.sync.IsAbandonedBlock
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/protocol"
 )
 
 const (
@@ -29,6 +30,8 @@ type peer struct {
 	nextProbeTime time.Time // of a ProbeReply
 	// isVoting is the peer's latest claim that it may sign.
 	isVoting bool
+	// resumed is from its latest Status.
+	resumed protocol.ResumedChain
 }
 
 // peerTable holds the members, and which of them are reachable and well-behaved.

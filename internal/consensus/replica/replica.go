@@ -246,6 +246,7 @@ func (r *Replica) dispatchMessage(from chain.ValidatorID, message protocol.Messa
 		r.sync.SetPeerOffer(from, message.Snapshot)
 		r.peers.setVoting(from, message.Voting && !signer.IsRestartRound(message.Round))
 		if r.emit(peerStateReceived); isMember {
+			r.guard.recordResumedClaim(from, message.Resumed)
 			h.handleStatus(from, message)
 		}
 	case *protocol.Probe:

@@ -38,13 +38,16 @@ func (r *Replica) AttestAndApproveRestart(now time.Time, height uint64) error {
 
 // ApproveRestartAfterFork is ApproveRestart with the operators' decision to continue the stored chain and abandon every
 // other. A stale disk then counts as intact, which reverts any later block that only lost disks knew. If height is the next
-// one and no third of the stake is ahead, the transitions above the last block are deleted, even if a refusal follows.
+// one and no third of the stake is ahead, the transitions above the last block and their certificates are deleted,
+// even if a refusal follows.
 func (r *Replica) ApproveRestartAfterFork(now time.Time, height uint64) error {
 	r.setTime(now)
 	if h := r.current; r.err == nil && h.self != noValidator && height == h.height && r.guard.links.HasLaterRoster() && !r.sync.IsBehind() {
 		r.logger.Warn("the operator has abandoned the roster changes above the last block", "roster_epoch", h.roster.Epoch)
 		r.recordError(r.sync.AbandonLaterTransitions())
-		r.updateLinks()
+		if r.updateLinks(); r.sync.IsAbandonedBlock(getCertifiedHash(h.certificates.decision)) {
+			r.enterHeight(true) // As after a start, the height continues from the signing state.
+		}
 		if err := r.scheduler.runTasks(false); err != nil {
 			return err
 		}

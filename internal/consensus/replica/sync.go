@@ -139,7 +139,7 @@ func (s syncHost) InstallBlock(downloaded *blocksync.Block) {
 	}
 }
 
-func (s syncHost) HasAbandonedOtherChains() bool { return s.r.guard.hasAbandonedOtherChains() }
+func (s syncHost) GetResumedEpoch() uint32 { return s.r.guard.resumedEpoch }
 
 func (s syncHost) PreserveState() { s.r.store.preserveState() }
 
