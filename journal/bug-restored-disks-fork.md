@@ -50,7 +50,8 @@ On four processes, backed up while they ran and killed two blocks later, all bec
 and `rsync -a` with and without `--delete` and `--inplace`. After `cp -al`, `chown -R`, `chmod -R` and `mv` they resumed.
 
 **Limits.** A backup and a SIGKILL within one block leave the same marker; that is a rollback within the open height. Without birth times
-only the inode differs, and a file system may reuse it (`TestKnownIssueRestoreWithoutBirthTimesIsNotDetected`, with an imitated `statx`). The inode's generation number was not tried.
+the inode's generation is recorded (`TestRestoreIsDetectedByBirthTimesOrGenerations`). A file system with neither may reuse the inode, and only the change time then differs from an
+original's. Reading that failed as described above (`TestKnownIssueRestoreWithoutBirthTimesIsNotDetected`, with an imitated `statx`).
 
 **Cost.** Two fsyncs a block, on their own goroutine.
 
@@ -77,13 +78,20 @@ in 0.75 s. `TestPowerLossOnAllKeepsTheWitnessesOfAnOpenHeight`; the younger vote
 
 ## Backups from before the upgrade
 
-A language-model tester unpacked archives of 0.3.0, which have no origin files, approved the upgrade again and reverted a payment. An archive
-restores the modification time, so such a signing file was modified before it was created, and now marks a copy
-(`TestArchiveOfAnEarlierReleaseIsACopy`). A plain `cp` leaves the files of a validator that has just stopped. Counting every earlier
-directory as a copy would make `--disk-is-current` routine in each upgrade, so that case stays open
-(`TestKnownIssueCopyOfAnEarlierReleaseWithNewTimesIsNotDetected`). The same tester restored backups into new directories and ran the guide's
-`chown -R`; the recorded `keys/unused` now exposes that (`TestBackupInANewDirectoryIsACopy`).
+A language-model tester unpacked archives of 0.3.0, which have no origin files, approved the upgrade again and reverted a payment. Later testers did so with a plain
+`cp`, and with `rsync -a --inplace --delete`, which removes the origin files and keeps the birth and modification times. The same tester restored backups into new directories and
+ran the guide's `chown -R`; the recorded `keys/unused` exposes that (`TestBackupInANewDirectoryIsACopy`).
 
-**Open: a backup of 0.3.0 that is restored in place.** A language-model tester used `rsync -a --inplace --delete`, which removes the origin files and keeps the birth
-times. The contents and the birth and modification times are then those of a directory before its upgrade. Only the change time differs, which `chown` also sets on an
-original. No fix was tried. `TestKnownIssueBackupOfAnEarlierReleaseThatIsRestoredInPlaceIsNotDetected`.
+**Failed first.** A signing file that was modified before its birth marked a copy. That caught only archives.
+
+**Fix.** No tool can set a change time. A validator's write leaves it equal to the modification time, and the older signing file is written only by a vote, so soon after the
+last block's slot. Both files are older than that slot. Any other times mark a copy. A directory that passes gets its origin files at its first start, before the upgrade's votes.
+
+**Cost.** Such a directory also counts as a copy after `chown`, `chmod` or a hard link between its last vote and that start, with a clock that was over two slots and 15 s ahead, or if its
+chain had failed rounds for that long. Only if two-thirds of the stake is affected does the upgrade need `--disk-is-current`. `localnet` passes it.
+
+**Boundary.** If the clock shows the time of the last block during the copy, contents and times equal an original's, and no check can tell them apart
+(`TestKnownIssueCopyOfAnEarlierReleaseUnderASlowClockIsNotDetected`).
+
+**Tests.** `TestArchiveOfAnEarlierReleaseIsACopy`, `TestCopyOfAnEarlierReleaseWithNewTimesIsDetected`, `TestBackupOfAnEarlierReleaseThatIsRestoredInPlaceIsDetected`,
+`TestStartAndUpgradeOfAnEarlierDirectoryMarkNoCopy`.

@@ -20,7 +20,7 @@ import (
 
 const (
 	// originFile identifies the signing state, or unusedMarkerFile before there is one. An earlier release's directory has neither it nor
-	// originMarkerFile, so only hasRestoredSigningFile applies to it.
+	// originMarkerFile, so only hasRestoredSigningFile (origin_v3.go) applies to it.
 	originFile = KeysDirectory + "/origin"
 	// originMarkerFile identifies itself, and a new file replaces it after each block. A restore over the old files
 	// therefore writes the identity of an earlier file into it.
@@ -30,6 +30,8 @@ const (
 type fileIdentity struct {
 	Inode     uint64 `json:"inode"`
 	BirthTime int64  `json:"birth_time_ns"`
+	// Generation tells apart the files that have had one inode. It is read only if BirthTime is unknown.
+	Generation uint32 `json:"generation,omitempty"`
 }
 
 // originRecord is the content of originFile.
@@ -85,19 +87,6 @@ func DetectCopy(directory string) bool {
 	}
 	identity, _ := readFileIdentity(filepath.Join(directory, originMarkerFile)) // It is zero where it is unsupported.
 	return recordErr != nil || markerErr != nil || marker.Self != identity
-}
-
-// hasRestoredSigningFile reports whether a signing file was last modified before its creation. It has then been copied
-// with its times, and the validator has not voted since.
-func hasRestoredSigningFile(directory string) bool {
-	for _, name := range [...]string{signer.FileName + ".0", signer.FileName + ".1"} {
-		path := filepath.Join(directory, DataDirectory, name)
-		identity, identityErr := readFileIdentity(path)
-		if info, err := os.Stat(path); err == nil && identityErr == nil && info.ModTime().UnixNano() < identity.BirthTime {
-			return true
-		}
-	}
-	return false
 }
 
 // readMinSigningHeight returns originMarker.SigningHeight, or 0 if there is no readable marker.

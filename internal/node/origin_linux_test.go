@@ -17,12 +17,16 @@ import (
 
 // installFixtureGenesis installs a network that has started.
 func installFixtureGenesis(directory string) error {
+	return installGenesisOfTime(directory, time.Unix(1, 0))
+}
+
+func installGenesisOfTime(directory string, startTime time.Time) error {
 	const source, name = "../../test/fixtures/f4269c2/validator", "started.json"
 	genesis, err := chain.LoadGenesis(filepath.Join(source, GenesisFile))
 	if err != nil {
 		return err
 	}
-	started := chain.Genesis{Format: genesis.Format, Time: time.Unix(1, 0).UTC(), Parameters: genesis.Parameters, Members: genesis.Members}
+	started := chain.Genesis{Format: genesis.Format, Time: startTime.Truncate(time.Second).UTC(), Parameters: genesis.Parameters, Members: genesis.Members}
 	data, err := started.Encode()
 	return errors.Join(err, writeFile(directory, name, data),
 		InstallGenesis(directory, filepath.Join(directory, name), filepath.Join(source, AllocationFile)))
@@ -147,10 +151,13 @@ func TestKeysFromBeforeTheInstallationAreACopy(t *testing.T) {
 	}
 }
 
-// createEarlierDirectory returns a node directory without origin files, as an earlier release leaves it.
+const earlierGenesisDelay = 10 * time.Minute
+
+// createEarlierDirectory returns a node directory without origin files, as an earlier release leaves it. Its chain starts
+// after earlierGenesisDelay.
 func createEarlierDirectory(t *testing.T) string {
 	directory := initTestDirectory(t)
-	requireFixtureStep(t, "install", installFixtureGenesis(directory))
+	requireFixtureStep(t, "install", installGenesisOfTime(directory, time.Now().Add(earlierGenesisDelay)))
 	requireFixtureStep(t, "remove", errors.Join(os.Remove(filepath.Join(directory, originFile)), os.Remove(filepath.Join(directory, originMarkerFile))))
 	return directory
 }
@@ -168,16 +175,69 @@ func TestArchiveOfAnEarlierReleaseIsACopy(t *testing.T) {
 	}
 }
 
-func TestKnownIssueCopyOfAnEarlierReleaseWithNewTimesIsNotDetected(t *testing.T) {
+// delayFileTimes has the files whose paths contain substring appear to have been written delay later, and also created
+// then if isNewFile is set.
+func delayFileTimes(t *testing.T, substring string, delay time.Duration, isNewFile bool) {
+	t.Cleanup(func() { callStatx = unix.Statx })
+	callStatx = func(descriptor int, path string, flags, mask int, status *unix.Statx_t) error {
+		err := unix.Statx(descriptor, path, flags, mask, status)
+		if seconds := int64(delay / time.Second); strings.Contains(path, substring) {
+			if status.Mtime.Sec, status.Ctime.Sec = status.Mtime.Sec+seconds, status.Ctime.Sec+seconds; isNewFile {
+				status.Btime.Sec += seconds
+			}
+		}
+		return err
+	}
+}
+
+// isCopyWithNewTimesDetected copies the files of an earlier release, delay after the start of its last slot.
+func isCopyWithNewTimesDetected(t *testing.T, delay time.Duration, isNewFile bool) bool {
+	directory, restored := createEarlierDirectory(t), t.TempDir()
+	requireFixtureStep(t, "copy", os.CopyFS(restored, os.DirFS(directory)))
+	if delayFileTimes(t, restored, earlierGenesisDelay+delay, isNewFile); DetectCopy(directory) {
+		t.Fatal("the original counts as a copy")
+	}
+	return DetectCopy(restored)
+}
+
+func TestCopyOfAnEarlierReleaseWithNewTimesIsDetected(t *testing.T) {
+	if inNewFiles, inPlace := isCopyWithNewTimesDetected(t, time.Second, true), isCopyWithNewTimesDetected(t, time.Hour, false); !inNewFiles || !inPlace {
+		t.Errorf("the detection is %v for new files and %v in place, expected both", inNewFiles, inPlace)
+	}
+}
+
+// The files have the contents and the times of an original.
+func TestKnownIssueCopyOfAnEarlierReleaseUnderASlowClockIsNotDetected(t *testing.T) {
 	var violation error
-	if !DetectCopy(copyFixture(t, createEarlierDirectory(t))) {
+	if !isCopyWithNewTimesDetected(t, -earlierGenesisDelay, true) {
 		violation = errors.New("the copy counts as the original")
 	}
 	knownissue.ExpectFailure(t, violation)
 }
 
+func TestStartAndUpgradeOfAnEarlierDirectoryMarkNoCopy(t *testing.T) {
+	directory := createEarlierDirectory(t)
+	if delayFileTimes(t, "signing.1", time.Hour, false); DetectCopy(directory) {
+		t.Error("the directory counts as a copy after a start has rewritten its newer signing file")
+	}
+	requireFixtureStep(t, "adopt", adoptEarlierDirectory(directory, 7))
+	if delayFileTimes(t, "signing.", time.Hour, false); DetectCopy(directory) || readMinSigningHeight(directory) != 7 {
+		t.Errorf("after later votes DetectCopy is %v and the signing height is %d, expected false and 7", DetectCopy(directory), readMinSigningHeight(directory))
+	}
+}
+
+func TestLastSlotOfEachReleaseIsRead(t *testing.T) {
+	for _, release := range []string{"8338c1c", "f4269c2", "518807f"} {
+		directory := copyFixture(t, filepath.Join("../../test/fixtures", release, "validator"))
+		slot := readLastSlot(directory)
+		if _, commit := openFixtureReplica(t, directory); slot == 0 || slot != commit.Proof.Header.Slot {
+			t.Errorf("%s: the last slot is %d, expected %d", release, slot, commit.Proof.Header.Slot)
+		}
+	}
+}
+
 // The restore deletes the origin files, and keeps the inode and the birth time of the signing file.
-func TestKnownIssueBackupOfAnEarlierReleaseThatIsRestoredInPlaceIsNotDetected(t *testing.T) {
+func TestBackupOfAnEarlierReleaseThatIsRestoredInPlaceIsDetected(t *testing.T) {
 	directory := createEarlierDirectory(t)
 	path := filepath.Join(directory, "data/signing.1")
 	info, statErr := os.Stat(path)
@@ -187,11 +247,9 @@ func TestKnownIssueBackupOfAnEarlierReleaseThatIsRestoredInPlaceIsNotDetected(t 
 	requireFixtureStep(t, "upgrade", errors.Join(RecordOrigin(directory), os.WriteFile(path, []byte("later"), 0o600)))
 	requireFixtureStep(t, "restore", errors.Join(os.WriteFile(path, backup, 0o600), os.Chtimes(path, info.ModTime(), info.ModTime()),
 		os.RemoveAll(filepath.Join(directory, originFile)), os.RemoveAll(filepath.Join(directory, originMarkerFile))))
-	var violation error
 	if !DetectCopy(directory) {
-		violation = errors.New("the restored directory counts as the original")
+		t.Error("the restored directory counts as the original")
 	}
-	knownissue.ExpectFailure(t, violation)
 }
 
 func TestBackupInANewDirectoryIsACopy(t *testing.T) {
@@ -206,34 +264,47 @@ func TestBackupInANewDirectoryIsACopy(t *testing.T) {
 	}
 }
 
-// The imitated file system gives the marker's inode to a later marker.
-func TestKnownIssueRestoreWithoutBirthTimesIsNotDetected(t *testing.T) {
-	defer func() { callStatx = unix.Statx }()
-	isRestoreDetected := func(hasBirthTimes bool) bool {
-		callStatx = func(descriptor int, path string, flags, mask int, status *unix.Statx_t) error {
-			err := unix.Statx(descriptor, path, flags, mask, status)
-			if strings.Contains(path, originMarkerFile) {
-				status.Ino = 1
-			}
-			if !hasBirthTimes {
-				status.Mask, status.Btime = status.Mask&^unix.STATX_BTIME, unix.StatxTimestamp{}
-			}
-			return err
+// isRestoreDetected imitates a file system that gives the marker's inode to a later marker.
+func isRestoreDetected(t *testing.T, hasBirthTimes, hasGenerations bool) bool {
+	defer func() { callStatx, readGeneration = unix.Statx, readInodeGeneration }()
+	callStatx = func(descriptor int, path string, flags, mask int, status *unix.Statx_t) error {
+		err := unix.Statx(descriptor, path, flags, mask, status)
+		if strings.Contains(path, originMarkerFile) {
+			status.Ino = 1
 		}
-		directory := initTestDirectory(t)
-		requireFixtureStep(t, "install", installFixtureGenesis(directory))
-		backup, err := os.ReadFile(filepath.Join(directory, originMarkerFile))
-		requireFixtureStep(t, "back up", err)
-		time.Sleep(clockTick)
-		requireFixtureStep(t, "record", RecordOrigin(directory))
-		requireFixtureStep(t, "restore", os.WriteFile(filepath.Join(directory, originMarkerFile), backup, 0o600))
-		return DetectCopy(directory)
+		if !hasBirthTimes {
+			status.Mask, status.Btime = status.Mask&^unix.STATX_BTIME, unix.StatxTimestamp{}
+		}
+		return err
 	}
-	if !isRestoreDetected(true) {
-		t.Fatal("the restore is not detected with birth times")
+	readGeneration = func(path string) uint32 {
+		var status unix.Statx_t
+		if !hasGenerations || unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &status) != nil {
+			return 0
+		}
+		return uint32(status.Btime.Sec) + status.Btime.Nsec
 	}
+	directory := initTestDirectory(t)
+	requireFixtureStep(t, "install", installFixtureGenesis(directory))
+	backup, err := os.ReadFile(filepath.Join(directory, originMarkerFile))
+	requireFixtureStep(t, "back up", err)
+	time.Sleep(clockTick)
+	if requireFixtureStep(t, "record", RecordOrigin(directory)); DetectCopy(directory) {
+		t.Fatal("the intact directory counts as a copy")
+	}
+	requireFixtureStep(t, "restore", os.WriteFile(filepath.Join(directory, originMarkerFile), backup, 0o600))
+	return DetectCopy(directory)
+}
+
+func TestRestoreIsDetectedByBirthTimesOrGenerations(t *testing.T) {
+	if byBirthTime, byGeneration := isRestoreDetected(t, true, false), isRestoreDetected(t, false, true); !byBirthTime || !byGeneration {
+		t.Fatalf("the detection is %v with birth times and %v with generations, expected both", byBirthTime, byGeneration)
+	}
+}
+
+func TestKnownIssueRestoreWithoutBirthTimesIsNotDetected(t *testing.T) {
 	var violation error
-	if !isRestoreDetected(false) {
+	if !isRestoreDetected(t, false, false) {
 		violation = errors.New("the restored directory counts as the original")
 	}
 	knownissue.ExpectFailure(t, violation)

@@ -2,6 +2,13 @@
 
 package node
 
-import "errors"
+import (
+	"errors"
+	"time"
+)
 
 func readFileIdentity(string) (fileIdentity, error) { return fileIdentity{}, errors.ErrUnsupported }
+
+func readFileTimes(string) (modifiedAt, changedAt time.Time, err error) {
+	return modifiedAt, changedAt, errors.ErrUnsupported
+}

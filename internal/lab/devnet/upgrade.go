@@ -38,5 +38,6 @@ func approveRestart(ctx context.Context, nodeDirectory string, height uint64) er
 	if err != nil {
 		return err
 	}
+	admin.AttestsDisk = true // The network's directory may have been copied, but only with all validators.
 	return admin.ApproveRestart(ctx, height)
 }

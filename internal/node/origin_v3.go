@@ -1,0 +1,72 @@
+package node
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/base/wire"
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/signer"
+	"github.com/bilvana/mixledger/internal/storage/store"
+	"github.com/bilvana/mixledger/internal/storage/vfs"
+)
+
+// Releases up to 0.3.0 wrote no origin files, so only the times of their signing files show a restore. No tool can set a
+// change time. A copy either sets the modification time, which then differs from it, or leaves both at the time of
+// the copy, as it does the birth time of a new file.
+
+// maxVoteDelay and two block intervals bound the time from the start of a block's slot to the votes for it and the next one.
+const maxVoteDelay = 15 * time.Second
+
+// hasRestoredSigningFile reports whether the signing files have times that the validator's own votes do not explain.
+func hasRestoredSigningFile(directory string) bool {
+	genesis, err := chain.LoadGenesis(filepath.Join(directory, GenesisFile))
+	if err != nil {
+		return false
+	}
+	lastSlot, lateCount := readLastSlot(directory), 0
+	for _, name := range [...]string{signer.FileName + ".0", signer.FileName + ".1"} {
+		path := filepath.Join(directory, DataDirectory, name)
+		identity, identityErr := readFileIdentity(path)
+		modifiedAt, changedAt, err := readFileTimes(path)
+		switch {
+		case identityErr != nil || err != nil:
+		case !modifiedAt.Equal(changedAt) || identity.BirthTime > genesis.GetSlotStart(lastSlot).UnixNano():
+			return true
+		case changedAt.After(genesis.GetSlotStart(lastSlot + 2).Add(maxVoteDelay)):
+			lateCount++
+		}
+	}
+	return lateCount == 2 // Each start rewrites the newer file, and only a vote rewrites the older one.
+}
+
+// readLastSlot returns the slot of the last stored block, or 0 if there is no readable one.
+func readLastSlot(directory string) uint64 {
+	data, err := vfs.OpenOS(filepath.Join(directory, DataDirectory))
+	if err != nil {
+		return 0
+	}
+	blocks, err := store.OpenBlockLogReadOnly(data)
+	if err != nil {
+		return 0
+	}
+	defer blocks.Close()
+	record, _ := blocks.Read(blocks.GetLastHeight()) // A missing record fails to decode.
+	proof, err := wire.Decode(record.Proof, chain.ReadBlockProof)
+	if err != nil {
+		return 0
+	}
+	return proof.Header.Slot
+}
+
+// adoptEarlierDirectory gives a directory of an earlier release, which is no copy, its origin files before the votes of
+// the upgrade change the times of its signing files.
+func adoptEarlierDirectory(directory string, signingHeight uint64) error {
+	if _, err := os.Stat(filepath.Join(directory, originFile)); errors.Is(err, fs.ErrNotExist) {
+		return recordOrigin(directory, signingHeight)
+	}
+	return nil
+}
