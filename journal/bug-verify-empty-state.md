@@ -11,3 +11,6 @@ is no error: a new or wiped validator has such files too.
 
 **Both halves lost** still passed (read by another language-model tester). The command now requires one of them, so it also fails for a wiped validator until that
 has saved a signing state. `TestVerifyStateExistsRequiresASavedValue`.
+
+**A validator without blocks** (seen by a language-model tester). `storage verify` exited 1 for one that waited to join, or for the network's start. A block log is now required only
+if the signing state is above height 1. `TestStorageVerifyRequiresBlocksOnlyAfterTheFirstOne`.

@@ -27,6 +27,10 @@ func (c *storageVerifyCommand) Run(ctx context.Context) error {
 		return err
 	}
 	err = store.VerifySegments(ctx, fs, func(report store.SegmentReport) { fmt.Fprintln(standardOutput, report) })
+	if errors.Is(err, store.ErrNotFound) && !signer.HasSignedAboveFirstBlock(fs) {
+		fmt.Fprintln(standardOutput, "no blocks yet") // The network has not started, or the validator waits to join.
+		err = nil
+	}
 	printLine := func(line string) { fmt.Fprintln(standardOutput, line) }
 	err = errors.Join(err, store.VerifyFiles(fs, printLine), store.VerifyStateExists(fs, signer.FileName))
 	if shareFS, openError := vfs.OpenOS(filepath.Join(c.Directory, node.HistoryDirectory)); openError == nil {

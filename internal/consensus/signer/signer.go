@@ -154,6 +154,13 @@ func (s *Signer) loadState() error {
 	return nil
 }
 
+// HasSignedAboveFirstBlock reports whether fs holds a signing state that only a validator with a stored block reaches.
+// It does not modify fs.
+func HasSignedAboveFirstBlock(fs vfs.FS) bool {
+	state, err := wire.Decode(store.ReadState(fs, FileName), readFileState)
+	return err == nil && state.record.Height > 1
+}
+
 // Close releases the files. Everything that a vote depends on is already durable.
 func (s *Signer) Close() error { return s.file.Close() }
 

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"syscall"
 
 	"github.com/bilvana/mixledger/internal/storage/vfs"
@@ -88,7 +90,7 @@ func (s *StateFile) discardValues(unreadableIndex int) error {
 }
 
 // readCopies keeps the intact copy with the highest sequence number. It returns EIO only if file has no intact copy.
-func (s *StateFile) readCopies(file vfs.File, size int64) (sectorError error) {
+func (s *StateFile) readCopies(file io.ReaderAt, size int64) (sectorError error) {
 	hasIntactCopy := false
 	for _, offset := range []int64{0, size / 2} {
 		stored, err := readFrame(file, kindState, offset, size)
@@ -106,6 +108,17 @@ func (s *StateFile) readCopies(file vfs.File, size int64) (sectorError error) {
 		return nil
 	}
 	return sectorError
+}
+
+// ReadState returns the newest intact value of the StateFile name without modifying fs, or nil.
+func ReadState(fs vfs.FS, name string) []byte {
+	var state StateFile
+	for _, suffix := range [...]string{".0", ".1"} {
+		if data, err := vfs.ReadFile(fs, name+suffix); err == nil {
+			_ = state.readCopies(bytes.NewReader(data), int64(len(data))) // A damaged copy is skipped.
+		}
+	}
+	return state.value
 }
 
 // Load returns the last saved value, which the caller must not modify. The
