@@ -30,8 +30,12 @@ A source first kept a snapshot that had been requested since its previous write.
 `order-record-growth.py` bounds the snapshot's size, and so still fails.
 
 **Cost.** 4 kB of disk for each account that has made 32 payments, and more for full ones. One write in 32 payments, and one read in about 50. A snapshot is still written on the
-replica's goroutine, so blocks wait for it; accounts that fill their records make that longer. A false snapshot is verified only after it is decoded, so it can take
-memory in proportion to its size: `TestKnownIssueFalseSnapshotExceedsTheMemoryBudget`. A first pass that only hashes would fix that, and
-needs a second, streaming computation of both roots; it was not attempted. No limit on the counts can replace it, since a header opens none of them.
+replica's goroutine, so blocks wait for it; accounts that fill their records make that longer.
+
+**A false snapshot** is verified only after it is decoded, so it can take memory in proportion to its size. An offer now names the SHA-256 of the content. What a third of the stake
+offers is compared with that before it is decoded, and a single peer's snapshot waits until the holders of such an offer have all failed
+(`TestFalseSnapshotIsNotDecodedWhileAThirdOffersOne`). That costs one hash of each snapshot that is written, loaded or downloaded, and 32 B in a `Status`. It does not end the bug: one intact
+copy must suffice for a recovery, so the last resort is still decoded unverified (`TestKnownIssueFalseSnapshotExceedsTheMemoryBudget`). That would take a second, streaming
+computation of both roots, which was not attempted. No limit on the counts can replace it, since a header opens none of them.
 
 **Tests.** internal/ledger/state/orderfile_test.go, whose digest comes from release 0.3.0, and internal/consensus/replica/snapshot_stream_test.go.

@@ -104,7 +104,7 @@ func (c *Client) Poll(mayBackfill bool) (hasConsumed bool, err error) {
 		}
 	}
 	for _, d := range downloads {
-		if d.isComplete() && (d.id.Kind != protocol.ObjectBlock || d.id.Number <= c.height+1) && c.config.IsDue(c.config.GetTime()) {
+		if d.isComplete() && (d.id.Kind != protocol.ObjectBlock || d.id.Number <= c.height+1) && !c.isDecodingDeferred(d) && c.config.IsDue(c.config.GetTime()) {
 			if d.id.Kind == protocol.ObjectSnapshot && !c.checkAncestry(d) {
 				continue
 			}

@@ -69,6 +69,38 @@ func (c *Client) writeChunk(d *download, chunk *protocol.Chunk) (err error) {
 	return err
 }
 
+// A snapshot's roots can be compared only after it is decoded, and a false one can take several times its size in memory.
+// So it is first compared with the hash that a third of the stake has offered, and one without such a hash is the last resort.
+
+// findCommonOffer returns the offer of a third of the stake for the snapshot d.
+func (c *Client) findCommonOffer(d *download) (offer protocol.SnapshotOffer, found bool) {
+	for _, offer := range [...]protocol.SnapshotOffer{c.commonOffer, c.selectedOffer} {
+		if offer.Height == d.id.Number {
+			return offer, true
+		}
+	}
+	return offer, false
+}
+
+// isDecodingDeferred reports whether d is a single peer's snapshot, and the holders of a third's snapshot have not all failed.
+func (c *Client) isDecodingDeferred(d *download) bool {
+	if _, isCommon := c.findCommonOffer(d); isCommon || d.id.Kind != protocol.ObjectSnapshot {
+		return false
+	}
+	common := c.findDownload(protocol.ObjectID{Kind: protocol.ObjectSnapshot, Number: c.selectedOffer.Height})
+	return common != nil && common.exhaustedCount == 0
+}
+
+// contradictsCommonOffer reports whether a third of the stake has offered another content for the complete snapshot d.
+func (c *Client) contradictsCommonOffer(d *download) bool {
+	offer, found := c.findCommonOffer(d)
+	if !found {
+		return false
+	}
+	contentHash, err := hashContent(io.NewSectionReader(d.file, 0, int64(d.size)))
+	return err != nil || contentHash != offer.ContentHash
+}
+
 func (d *download) openSnapshot() *wire.Reader {
 	return wire.NewStreamReader(io.NewSectionReader(d.file, 0, int64(d.size)), d.size)
 }

@@ -1,6 +1,7 @@
 package blocksync
 
 import (
+	"crypto/sha256"
 	"io"
 	"slices"
 	"time"
@@ -42,10 +43,12 @@ func (s *Snapshots) Write(now time.Time, proof chain.BlockProof, writeContent fu
 			kept, keptHeights = slices.Insert(kept, 0, snapshot), append(keptHeights, snapshot.offer.Height)
 		}
 	}
-	size, err := store.WriteSnapshot(s.fs, proof.Header.Height, prependProof(proof, writeContent), keptHeights...)
+	contentHash := sha256.New()
+	writeAndHash := func(output io.Writer) error { return writeContent(io.MultiWriter(output, contentHash)) }
+	size, err := store.WriteSnapshot(s.fs, proof.Header.Height, prependProof(proof, writeAndHash), keptHeights...)
 	if err == nil {
 		s.served = kept
-		s.addServed(proof, size)
+		s.addServed(proof, size, chain.Hash(contentHash.Sum(nil)))
 	}
 	return err
 }
@@ -72,17 +75,28 @@ func (s *Snapshots) Load(height uint64, adopt func(proof chain.BlockProof, conte
 		if err := reader.Err(); err != nil {
 			return err
 		}
+		contentHash, err := hashContent(io.NewSectionReader(file, int64(len(proof.Append(nil))), file.Size()))
+		if err != nil {
+			return err
+		}
 		if err := adopt(proof, reader); err != nil {
 			return err
 		}
-		s.addServed(proof, file.Size())
+		s.addServed(proof, file.Size(), contentHash)
 		return nil
 	})
 }
 
-func (s *Snapshots) addServed(proof chain.BlockProof, fileSize int64) {
+// hashContent returns protocol.SnapshotOffer.ContentHash.
+func hashContent(content io.Reader) (chain.Hash, error) {
+	hash := sha256.New()
+	_, err := io.Copy(hash, content)
+	return chain.Hash(hash.Sum(nil)), err
+}
+
+func (s *Snapshots) addServed(proof chain.BlockProof, fileSize int64, contentHash chain.Hash) {
 	proofSize := len(proof.Append(nil))
-	offer := protocol.SnapshotOffer{Height: proof.Header.Height, Size: int(fileSize) - proofSize, RosterEpoch: proof.Header.RosterEpoch}
+	offer := protocol.SnapshotOffer{Height: proof.Header.Height, Size: int(fileSize) - proofSize, RosterEpoch: proof.Header.RosterEpoch, ContentHash: contentHash}
 	s.served = append(s.served, servedSnapshot{offer: offer, proof: proof, contentOffset: proofSize})
 }
 

@@ -91,6 +91,24 @@ type SnapshotOffer struct {
 	Height      uint64
 	Size        int
 	RosterEpoch uint32
+	// ContentHash is the SHA-256 of the content. It is encoded only if Height is not 0.
+	ContentHash chain.Hash
+}
+
+func (o SnapshotOffer) appendTo(buffer []byte) []byte {
+	buffer = binary.BigEndian.AppendUint32(appendInteger(binary.AppendUvarint(buffer, o.Height), o.Size), o.RosterEpoch)
+	if o.Height == 0 {
+		return buffer
+	}
+	return append(buffer, o.ContentHash[:]...)
+}
+
+func readSnapshotOffer(reader *wire.Reader) SnapshotOffer {
+	offer := SnapshotOffer{Height: reader.Bounded(maxHeight), Size: readInteger(reader, MaxSnapshotSize), RosterEpoch: reader.Uint32()}
+	if offer.Height > 0 {
+		offer.ContentHash = chain.ReadHash(reader)
+	}
+	return offer
 }
 
 // Status is the slow path of voting and the trigger of catch-up. Its Position
@@ -115,8 +133,7 @@ func (*Status) GetKind() Kind { return KindStatus }
 func (s *Status) appendTo(buffer []byte) []byte {
 	buffer = appendInteger(s.appendPosition(buffer), int(s.Step))
 	buffer = wire.AppendBool(wire.AppendBool(buffer, s.Voting), s.Reply)
-	buffer = appendInteger(binary.AppendUvarint(buffer, s.Snapshot.Height), s.Snapshot.Size)
-	buffer = binary.BigEndian.AppendUint32(buffer, s.Snapshot.RosterEpoch)
+	buffer = s.Snapshot.appendTo(buffer)
 	buffer = wire.AppendList(wire.AppendList(buffer, s.Votes), s.Certificates)
 	return s.Resumed.appendTo(binary.BigEndian.AppendUint64(buffer, uint64(s.UnixMilliseconds)))
 }
@@ -125,7 +142,7 @@ func (s *Status) readFrom(reader *wire.Reader) {
 	*s = Status{
 		Position: readPosition(reader), Step: tendermint.Step(readInteger(reader, int(tendermint.StepPrecommit))),
 		Voting: reader.Bool(), Reply: reader.Bool(),
-		Snapshot:     SnapshotOffer{reader.Bounded(maxHeight), readInteger(reader, MaxSnapshotSize), reader.Uint32()},
+		Snapshot:     readSnapshotOffer(reader),
 		Votes:        wire.ReadList(reader, maxStatusVotes, readVote),
 		Certificates: wire.ReadList(reader, maxStatusCertificates, readCertificate),
 	}

@@ -195,3 +195,46 @@ func TestFalseSnapshotOfferDelaysCatchUpBriefly(t *testing.T) {
 		t.Fatalf("the snapshot took %v", delay)
 	}
 }
+
+// Validator 1 serves a false snapshot at once, and the others serve the true one slowly. No old block is available.
+func TestFalseSnapshotIsNotDecodedWhileAThirdOffersOne(t *testing.T) {
+	const wipedID, faultyID = 0, 1
+	for name, isOwnOffer := range map[string]bool{"common_offer": false, "own_offer": true} {
+		t.Run(name, func(t *testing.T) {
+			n := startNetwork(t, 4, func(n *testNetwork) {
+				n.genesis.Parameters.SnapshotBlocks = 2
+				n.addAccounts(30_000)
+			})
+			n.runBlocks(2)
+			earlier := n.nodes[faultyID].store.snapshots.GetOffer()
+			n.runBlocks(2)
+			falseCount := 0
+			n.filter = func(from, to chain.ValidatorID, message protocol.Message) bool {
+				switch message := message.(type) {
+				case *protocol.Status:
+					if from == faultyID && isOwnOffer {
+						message.Snapshot = earlier
+					}
+				case *protocol.Chunk:
+					switch {
+					case message.Object.Kind != protocol.ObjectSnapshot:
+						*message = protocol.Chunk{ChunkRequest: message.ChunkRequest}
+					case from != faultyID:
+						n.scheduleDelivery(n.now.Add(1800*time.Millisecond), from, to, protocol.Encode(message))
+						return false
+					case len(message.Data) > 0:
+						message.Data[len(message.Data)-1]++
+						falseCount++
+					}
+				}
+				return true
+			}
+			node := n.nodes[wipedID]
+			node.restartWith(vfs.NewMemory())
+			n.runUntil(2*time.Minute, "a snapshot", func() bool { return node.slowPaths["snapshot installed"] > 0 })
+			if decodedCount := node.slowPaths["false snapshot decoded"]; falseCount == 0 || decodedCount > 0 {
+				t.Fatalf("%d false snapshots were decoded after %d false chunks, expected none after at least one", decodedCount, falseCount)
+			}
+		})
+	}
+}

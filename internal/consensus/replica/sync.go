@@ -154,6 +154,7 @@ func (s syncHost) InstallSnapshot(proof chain.BlockProof, content *wire.Reader) 
 		return nil
 	}
 	if err := r.store.adoptSnapshot(proof, content); err != nil {
+		r.countSlowPath("false snapshot decoded")
 		return err
 	}
 	r.store.writeSnapshot()

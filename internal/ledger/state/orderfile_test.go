@@ -167,7 +167,8 @@ func TestMemoryDoesNotGrowWithOrderRecords(t *testing.T) {
 	requireNoError(t, errors.Join(file.Close(), loaded.Close(), f.state.Close()))
 }
 
-// A faulty source fills a snapshot with accounts in place of order records. It is verified only after it is decoded.
+// A faulty source fills a snapshot with accounts in place of order records. Unless a third of the stake has offered its
+// hash, it is verified only after it is decoded.
 func TestKnownIssueFalseSnapshotExceedsTheMemoryBudget(t *testing.T) {
 	const memoryBudget, trueSnapshotSize = 300e6, 142e6 // with 60,000 accounts
 	f := newFixture(t, 4096, 0)
