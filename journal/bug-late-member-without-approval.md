@@ -1,10 +1,20 @@
-# A member of the abandoned chain stops validators that hold no matching approval
+# A member of the abandoned chain stopped validators that held no matching approval
 
-**Found by** a language-model tester, on real processes. Open.
+**Found by** a language-model tester, on real processes.
 
-A member that was down during "After a fork" started with its old `data/`. Validators of the chosen chain exited with `the chain has forked`:
+A member that was down during "After a fork" started with its old `data/`. After one more ordinary restart all others exited with `the chain has forked`. So did one whose
+operator had approved after the quorum, since that approval is refused.
 
-| who | cause | test |
-|---|---|---|
-| All, after one more ordinary restart | `hasAbandonedOtherChains` holds only for the last restart block | `TestKnownIssueLateMemberOfAnAbandonedChainStopsTheOthersAfterASecondRestart` |
-| One whose operator approved after the quorum | The approval is refused with `restart is complete`, so `abandon-height.bin` is not written | `TestKnownIssueLateMemberOfAnAbandonedChainStopsALateApprover` |
+**Cause.** That a restart had abandoned the other chains was known only to its approvers, and only until the next restart.
+
+**Fix.** It is now a lasting property of the chain. The stored height selects the restart block among the transitions, each `Status` names that block, and a validator that holds it
+adopts the claim of a third of the stake. That covers late approvers, wiped disks and later members. Only the epochs before that restart, and rosters that the chain
+lacks, count as abandoned, so a conflict among the later transitions is a fork again.
+
+**Options.** Letting every restart abandon other chains would hide the fork that restored approvers cause. A flag in the restart block would split the votes of approvers who
+disagree on it, and change the format.
+
+**Cost.** 33 to 40 B in each `Status` and `Probe` of a resumed chain, and 1 B otherwise.
+
+**Tests.** `TestLateMemberOfAnAbandonedChainStopsNobodyAfterASecondRestart`, `TestLateMemberOfAnAbandonedChainStopsNoValidatorWithoutAnApproval`,
+`TestClaimOfLessThanAThirdAbandonsNoChain`, `TestForkAfterAResumedChainStillStopsAValidator`.

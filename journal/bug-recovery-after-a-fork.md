@@ -12,16 +12,26 @@
 **What failed first.** Dropping only the late member's blocks and snapshots passed on a simulated network. On real processes it answered a queued probe with
 a witness, the chain halted, and the halted validators compared transitions with it.
 
+Two more had the same cause, state of the abandoned chain that outlived the approval:
+
+| it showed | fix |
+|---|---|
+| A process that started later believed a late member's witnesses, and the chain halted. | The probe names the restart block, and a member of another chain answers as an empty disk (bug-late-member-without-approval.md). That is what step 1 of the guide makes of it. |
+| A transition of the next height had decided that height in memory, so all processes had to stop and approve again. | The approval enters the height anew, as a start does, and the process refuses certificates of that block. |
+
 **Open.**
 
-- A process that starts later still believes those witnesses. A vote does not name its roster, and ignoring witnesses for good would let a restored disk vote twice.
-  `TestKnownIssueWitnessesOfAnAbandonedChainHaltTheChosenOne`.
-- A transition of the next height has already decided that height in memory, so deleting it is not enough, and peers repeat its certificate. All processes must
-  stop once. `TestKnownIssueAbandonedTransitionOfTheNextHeightNeedsASecondApproval`.
-- The active and next tables hold erased keys, and the pending one may, so mixing resumes after up to three rotations. `TestKnownIssueRingThatIsAheadOfTheChainLacksItsPublishedKeys`.
+- A faulty member can still show those witnesses (`TestKnownIssueFaultyMemberHaltsTheChosenChainWithVotesOfTheAbandonedOne`). A vote signs only its type, height, round and block hash.
+  So a vote of the abandoned chain, and one that a restored disk has lost on the chosen chain, give the validator the same input, and it must abstain in the second case. Only
+  votes that sign their roster would differ, which is a new format for every verifier.
+- The validator lacks its published mix keys for up to three rotations (`TestKnownIssueRingThatIsAheadOfTheChainLacksItsPublishedKeys`). The chosen chain's last block has fixed the
+  active and next tables, and an announcement enters only the pending one. The private keys of those tables were erased when the abandoned chain passed their epochs, and until the
+  operators decide, that chain is to the validator like any other. Keeping them would end the forward secrecy of every chain. So within this format only a roster change, which
+  sets a mix key at once, can shorten the wait.
 
-**Cost.** Until another restart, an approver does not stop at a later fork whose rosters differ from its own.
+**Cost.** A validator of a resumed chain does not stop at a block that names a roster which its chain lacks. A later fork with other rosters is found by its transitions.
 
 **Tests.** `TestOperatorsResumeAChainOfAnEarlierFormatAfterAFork`, `TestOperatorsResumeAChainWhoseHolderStoresTransitionsOfTheOther`,
 `TestLateMemberOfAnAbandonedChainStopsNobody`, `TestTransitionOfAnAbandonedChainStopsNobody`, `TestLateWitnessOfAnAbandonedChainLeavesTheDiskTrusted`,
-`TestRingThatIsAheadOfTheChainAnnouncesANewKeyInEachEpoch`.
+`TestRingThatIsAheadOfTheChainAnnouncesANewKeyInEachEpoch`, `TestMemberOfAnAbandonedChainShowsNoWitnessToTheChosenOne`, `TestMemberOfTheResumedChainStillShowsItsWitness`,
+`TestOneApprovalAbandonsATransitionOfTheNextHeight`.
