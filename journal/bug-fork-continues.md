@@ -2,7 +2,7 @@
 
 **Found** by a language-model tester: the validator that met the conflict stopped, and told nobody.
 
-**Fix.** It broadcasts both proofs, and keeps its links open for 3 s. A recipient verifies them with its current roster alone, so it reads no
+**Fix.** It broadcasts both proofs, and keeps its links open for 3 s. A recipient verifies them with a stored roster alone, so it reads no
 block and may be at any height. It then abstains instead of exiting: it can repeat the evidence, show it in its status and take its operator's
 approval of a restart. That restart starts a new roster epoch, so no file has to be deleted and the evidence cannot be replayed.
 
@@ -11,9 +11,13 @@ it, so the first chain always had under a third intact. To the protocol that is 
 want to drop those blocks. Only they can say so, with `--abandon-other-chain`. Requiring evidence for that flag would exclude the forks below.
 `TestOperatorsResumeTheChainOfOneValidatorAfterAFork`.
 
-**Open.** Evidence of an earlier roster is ignored (`TestKnownIssueForkBeforeARosterChangeHaltsNoOtherValidator`). Retired keys could forge
-it, and anybody could halt a recovered network again with the old evidence. Checking old precommits against the current stakes is unsound:
-those of two rounds can both become quorums after a change of stake.
+**Earlier rosters.** Evidence of an earlier roster was ignored, so a roster change hid the fork. It is now verified with the roster that it names, if no restart has followed
+that. `TestForkBeforeARosterChangeHaltsTheOtherChainUntilARestart`. Checking old precommits against the current stakes would be unsound: those of two rounds can both become
+quorums after a change of stake. **Cost:** a quorum of a past roster's keys, if they were not erased, can halt the chain until one restart.
+
+**Open.** Evidence from before a restart is ignored (`TestKnownIssueForkBeforeARestartHaltsNoOtherValidator`). A restart block does not say why it was approved, so to a wiped or new validator
+a restart that has ended a halt equals one that came before the evidence. Accepting it would let anybody halt a recovered network again. A validator that first meets a
+transition below its last block stops without evidence, since the two headers name different rosters.
 
 **Cost.** A fork halts the chain until a restart, even if the operators keep the chain that ran.
 

@@ -40,6 +40,9 @@ validator that times the release of a prevote quorum in every round; it cannot b
 Deleting it makes a rollback of one step cost that validator one block. With one of four validators down and another rolled back, the chain now halts and says why,
 until the fourth returns or three operators approve a restart. It halted before too, while all three reported that they could vote.
 
+No ordinary round can end that halt safely. A block needs the rolled-back validator, which may have precommitted another block at this height. With the votes of the
+missing member and of one faulty member, that block is certified, and none of the three need have seen it. The repair was the attempt to let it vote, and gave A1.
+
 ## What each change gains
 
 | change | gain |

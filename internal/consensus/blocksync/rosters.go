@@ -83,6 +83,18 @@ func (h *RosterHistory) FindRestart(minHeight, maxHeight uint64) (header chain.H
 	return header, false
 }
 
+// FindOrigin returns the hash of the roster of epoch, and the height of the transition to it, without deriving the roster.
+func (h *RosterHistory) FindOrigin(epoch uint32) (rosterHash chain.Hash, height uint64, found bool) {
+	switch {
+	case epoch == 0:
+		return h.genesis.Hash(), 0, true
+	case epoch > h.GetEpoch():
+		return rosterHash, 0, false
+	}
+	header := &h.transitions[epoch-1].Proof.Header
+	return header.RosterHash, header.Height, true
+}
+
 // GetContentLimit bounds the content of a block that any known roster has signed.
 func (h *RosterHistory) GetContentLimit() int { return ComputeContentLimit(h.maxBlockBytes) }
 

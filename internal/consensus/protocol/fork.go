@@ -27,17 +27,17 @@ func (e *ForkEvidence) readFrom(reader *wire.Reader) {
 	*e = ForkEvidence{chain.ReadBlockProof(reader), chain.ReadBlockProof(reader), chain.ReadHeaderExtension(reader)}
 }
 
-// IsOfRoster reports whether both headers name roster. Only then does Verify show that a third of its stake is faulty:
+// IsOfRoster reports whether both headers name rosterHash. Only then does Verify show that a third of that stake is faulty:
 // precommits of two rounds under another roster can both be quorums of this one.
-func (e *ForkEvidence) IsOfRoster(roster *chain.Roster) bool {
-	return e.Lower.Header.RosterHash == roster.Hash() && e.Upper.Header.RosterHash == roster.Hash()
+func (e *ForkEvidence) IsOfRoster(rosterHash chain.Hash) bool {
+	return e.Lower.Header.RosterHash == rosterHash && e.Upper.Header.RosterHash == rosterHash
 }
 
 // Verify returns an error unless the blocks conflict and roster has certified both.
 func (e *ForkEvidence) Verify(scheme chain.Scheme, chainID chain.Hash, roster *chain.Roster) error {
 	lower, upper := e.Lower.Header, e.Upper.Header
 	hasOtherParent := upper.Height == lower.Height+1 && upper.ExtensionHash == e.UpperExtension.Hash() && e.UpperExtension.Parent != lower.Hash()
-	if isConflict := hasOtherParent || upper.Height == lower.Height && upper != lower; !isConflict || !e.IsOfRoster(roster) {
+	if isConflict := hasOtherParent || upper.Height == lower.Height && upper != lower; !isConflict || !e.IsOfRoster(roster.Hash()) {
 		return errors.New("fork evidence holds no conflict under this roster")
 	}
 	if err := e.Lower.Verify(scheme, chainID, roster); err != nil {

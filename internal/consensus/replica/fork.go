@@ -11,7 +11,7 @@ import (
 )
 
 // A validator that meets another chain sends the evidence to all before it stops. Whoever verifies that stores and
-// repeats it, and abstains from ordinary rounds. The operators' restart ends the roster epoch, and with it the evidence.
+// repeats it, and abstains from ordinary rounds. The operators' restart ends the evidence of every roster before it.
 
 const (
 	forkFileName       = "fork.bin"
@@ -26,8 +26,29 @@ func (e *environment) recordError(err error) bool {
 	return e.eventSink.recordError(err)
 }
 
-// isForked reports whether the current roster is proven to have certified two chains.
-func (g *guard) isForked() bool { return g.forkEvidence != nil && g.forkEvidence.IsOfRoster(g.roster) }
+// isForked reports whether a roster since the last restart is proven to have certified two chains.
+func (g *guard) isForked() bool { return g.forkEvidence != nil && g.isSinceLastRestart(g.forkEvidence) }
+
+// isSinceLastRestart reports whether evidence names the current roster, or an earlier one that no restart has followed.
+func (g *guard) isSinceLastRestart(evidence *protocol.ForkEvidence) bool {
+	epoch := evidence.Lower.Header.RosterEpoch
+	if epoch >= g.roster.Epoch {
+		return evidence.IsOfRoster(g.roster.Hash())
+	}
+	rosterHash, originHeight, found := g.rosters.FindOrigin(epoch)
+	return found && originHeight >= g.roster.RestartHeight && evidence.IsOfRoster(rosterHash)
+}
+
+// verifyEvidence requires isSinceLastRestart.
+func (g *guard) verifyEvidence(evidence *protocol.ForkEvidence) (err error) {
+	roster := g.roster
+	if epoch := evidence.Lower.Header.RosterEpoch; epoch < roster.Epoch {
+		if roster, err = g.rosters.GetRoster(epoch); err != nil {
+			return err
+		}
+	}
+	return evidence.Verify(g.config.Scheme, g.chainID, roster)
+}
 
 // loadForkEvidence ignores a damaged file, since the peers repeat the evidence.
 func (g *guard) loadForkEvidence() {
@@ -37,20 +58,20 @@ func (g *guard) loadForkEvidence() {
 	}
 }
 
-// adoptSavedForkEvidence verifies the stored evidence once the tip has its roster.
+// adoptSavedForkEvidence verifies the stored evidence once the tip has reached its roster.
 func (g *guard) adoptSavedForkEvidence() {
-	if saved := g.savedForkEvidence; saved != nil && saved.IsOfRoster(g.roster) {
-		if g.savedForkEvidence = nil; saved.Verify(g.config.Scheme, g.chainID, g.roster) == nil {
+	if saved := g.savedForkEvidence; saved != nil && g.isSinceLastRestart(saved) {
+		if g.savedForkEvidence = nil; g.verifyEvidence(saved) == nil {
 			g.forkEvidence = saved
 		}
 	}
 }
 
 func (g *guard) handleForkEvidence(from chain.ValidatorID, evidence *protocol.ForkEvidence) {
-	if g.isForked() || !evidence.IsOfRoster(g.roster) {
+	if g.isForked() || !g.isSinceLastRestart(evidence) {
 		return
 	}
-	if evidence.Verify(g.config.Scheme, g.chainID, g.roster) != nil {
+	if g.verifyEvidence(evidence) != nil {
 		g.peers.ignore(from, "invalid fork evidence")
 		return
 	}

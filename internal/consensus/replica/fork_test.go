@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -150,6 +151,35 @@ func TestForkEvidenceHaltsTheOtherChainUntilARestart(t *testing.T) {
 			n.runBlocks(3)
 		})
 	}
+}
+
+// findBlockAfterForkReport starts node, which holds another chain, and returns an error if the others continue after it has stopped.
+func (n *testNetwork) findBlockAfterForkReport(node *testNode) error {
+	node.start()
+	n.requireForkReport(node)
+	n.runFor(slotLength)
+	height := n.getHeight()
+	if n.runFor(time.Minute); n.getHeight() > height {
+		return fmt.Errorf("the other chain continues to height %d", n.getHeight())
+	}
+	return nil
+}
+
+func TestForkBeforeARosterChangeHaltsTheOtherChainUntilARestart(t *testing.T) {
+	n, node := startForkedNetwork(t, 5)
+	n.changeRoster(chain.RosterChange{Parameters: &n.genesis.Parameters})
+	n.requireNoError(n.findBlockAfterForkReport(node))
+	evidence := n.nodes[0].guard.forkEvidence
+	node.fs, node.isFailureExpected = vfs.NewMemory(), false
+	takeBackups(n.nodes...)()
+	n.hashes[3] = n.nodes[0].readBlock(3).Proof.Header.Hash()
+	n.requireHalted()
+	n.approveRestart(n.nodes...)
+	n.runToHeight(n.getHeight()+3, time.Minute)
+	for _, other := range n.nodes[1:] {
+		n.sendForged(0, other.id, evidence)
+	}
+	n.runBlocks(3)
 }
 
 func (node *testNode) readBlock(height uint64) *blocksync.Block {

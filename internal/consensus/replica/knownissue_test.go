@@ -86,19 +86,12 @@ func TestKnownIssueSnapshotOfAnotherChainIsInstalledIfNoHolderHasTheLastHeader(t
 	knownissue.ExpectFailure(t, violation)
 }
 
-// Retired keys can forge evidence of an earlier roster, and a restart must end the halt that true evidence causes.
-func TestKnownIssueForkBeforeARosterChangeHaltsNoOtherValidator(t *testing.T) {
+// The evidence is that with which anybody could halt a chain again, after the restart that has ended its halt.
+func TestKnownIssueForkBeforeARestartHaltsNoOtherValidator(t *testing.T) {
 	n, node := startForkedNetwork(t, 5)
-	n.changeRoster(chain.RosterChange{Parameters: &n.genesis.Parameters})
-	node.start()
-	n.requireForkReport(node)
-	n.runFor(slotLength)
-	height := n.getHeight()
-	var violation error
-	if n.runFor(time.Minute); n.getHeight() > height {
-		violation = fmt.Errorf("the other chain continues to height %d", n.getHeight())
-	}
-	knownissue.ExpectFailure(t, violation)
+	n.approveRestart(n.listRunning()...)
+	n.runToHeight(n.getHeight()+2, time.Minute)
+	knownissue.ExpectFailure(t, n.findBlockAfterForkReport(node))
 }
 
 func TestKnownIssuePowerLossOnAllErasesARecentWitness(t *testing.T) {
