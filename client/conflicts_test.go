@@ -98,9 +98,15 @@ func TestCodeOfVersion3DoesNotPayASaleAfterAnUpgradedCopy(t *testing.T) {
 	})
 }
 
-// The control has few enough transactions for the restored wallet to read them before it releases the order.
+// The control has few enough transactions for the restored wallet to read them before it releases the order. With
+// more, only an order with a chosen key waits, for 256 of them.
 func TestResolvingWithALongUnreadHistoryStopsAnotherCopysList(t *testing.T) {
-	for name, batchCount := range map[string]int{"control": 1, "unread": 11} {
+	for name, test := range map[string]struct {
+		batchCount  int
+		isKeyNew    bool
+		readingTime time.Duration
+	}{"control": {1, false, 0}, "unread": {11, true, 0}, "partly read": {11, false, 256 / 7 * 2 * slotLength}} {
+		batchCount := test.batchCount
 		t.Run(name, func(t *testing.T) {
 			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 				original, list := n.connectPhone(0, lossless), append(buildList(240, 1), buildList(110, 2)...)
@@ -126,10 +132,10 @@ func TestResolvingWithALongUnreadHistoryStopsAnotherCopysList(t *testing.T) {
 				n.Update(func() { n.Validators[0].IsCensoring = false })
 
 				restored := n.restoreFromPhrase(0)
-				_, err = restored.Pay(Order{Key: "week", Outputs: list[330:], HasRandomKey: true})
+				_, err = restored.Pay(Order{Key: "week", Outputs: list[330:], HasRandomKey: true, IsKeyNew: test.isKeyNew})
 				n.Require(err)
 				restored.payHeldAgain("week")
-				restored.waitForStatus("week", StatusConfirmed, recoveryTimeout)
+				restored.waitForStatus("week", StatusConfirmed, test.readingTime+recoveryTimeout)
 				lastRow := ledger.Output{Recipient: 119, Amount: 2}
 				if count := n.countCredits()[lastRow]; count != 1 {
 					n.t.Fatalf("the last row is paid %d times before the original reconnects, expected 1", count)
@@ -386,4 +392,52 @@ func TestResumedListSkipsTheRowsThatAnotherCopyPaidFromASortedFile(t *testing.T)
 			})
 		})
 	}
+}
+
+// The page draws a key for each list, so the restored wallet's has no tag of the original's.
+func TestResumedListSkipsTheRowsThatAnotherCopyPaidUnderAnotherKey(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		original, rows := n.connectPhone(0, lossless), buildList(200, 5)
+		original.payFirstPartAndClose(rows)
+		restored := n.restoreFromPhrase(0).readHistory()
+		_, err := restored.Pay(Order{Key: "rest", Outputs: rows[180:], HasRandomKey: true, IsKeyNew: true})
+		n.Require(err)
+		restored.payHeldAgain("rest")
+		restored.waitForStatus("rest", StatusConfirmed, recoveryTimeout)
+		n.Require(restored.Close())
+		original.start().payHeldAgain("week")
+		original.waitForStatus("week", StatusConfirmed, recoveryTimeout)
+		n.ExpectSpent(0, 200*5)
+	})
+}
+
+func TestResolvedListPaysTheRowsOfTheWeekBefore(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		lost, rows := n.connectPhone(0, lossless), buildList(200, 5)
+		lost.payAndConfirm("week before", rows...)
+		lost.payFirstPartAndClose(rows)
+		n.restoreFromPhrase(0).payListAndResolve(rows[1:])
+		n.ExpectSpent(0, 2*200*5)
+	})
+}
+
+// resolveEditedListAmongUnread has a wallet pay a list between that many cancellations, and a restored one resolve it at
+// once, with an added row. It returns an error if a row is paid again.
+func (n *testNetwork) resolveEditedListAmongUnread(earlierCount, laterCount uint64) error {
+	n.executeCancels(0, 0, earlierCount)
+	lost := n.restoreFromPhrase(0)
+	_, err := lost.Pay(Order{Key: "week", Outputs: buildList(2, 5), IsKeyNew: true})
+	n.Require(err)
+	lost.waitForStatus("week", StatusConfirmed, recoveryTimeout)
+	n.Require(lost.Close())
+	n.executeCancels(0, earlierCount+1, laterCount)
+	phone := n.restoreFromPhrase(0)
+	phone.pay("week", buildList(3, 5)...)
+	phone.payHeldAgain("week")
+	phone.waitForStatus("week", StatusConfirmed, time.Hour)
+	return n.checkSpent(15, 25)
+}
+
+func TestResolvedListWaitsForTheLatestUnreadTransactions(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) { n.Require(n.resolveEditedListAmongUnread(260, 30)) })
 }

@@ -41,6 +41,10 @@ func TestKnownIssueRequestThatVersion3PaidIsPaidAgainAfterAnEqualPurchase(t *tes
 	})
 }
 
+func TestKnownIssueResolvedListDoesNotWaitForOlderUnreadTransactions(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) { knownissue.ExpectFailure(n.t, n.resolveEditedListAmongUnread(0, 300)) })
+}
+
 func TestKnownIssuePayoutDoesNotWaitForTheUnreadPaymentOfItsKey(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		original := n.connectPhone(0, lossless)

@@ -6,18 +6,27 @@
 
 **Cause.** A released order took outcomes only from equal parts. An edit changes its part, and an inserted row changes all later ones.
 
-**Fix.** It also takes each equal row that a part with the key's tags has paid, once per payment. Those parts follow the key's first use. Their tag is the key's for some first row, and they are a list start, are signed next to or follow another such part, or lie within 128 rows of where the order has theirs.
-A row with another amount is paid, as the user has asked.
+**Fix.** A resolved order pays no row that another copy has paid, to the same account and at the same amount, since the first use of its key (`orderbook/resolution.go`). The first use is the wallet's own
+first outcome, or a foreign part with the key's ID, its tag for row 0 or for the second part, or a fingerprint of the order. No position decides whether a row is paid. A row with another amount is paid, as the user has asked.
 
-**What failed first.** Requiring a foreign part for row 0 missed the copy that had begun the list itself, and following only the lengths of parts missed a row that a second edit had moved. A limit of 128 on the move then missed the scattered parts of a sorted file. A language-model tester found all three.
+Tags only select the status. Each part is tried at three first rows: 0, the end of the key's previous part, and its index in the order. A match confirms its rows, and all others are dismissed.
+The rule also covers rows that the other copy paid under another key, as the page, `retry` and `--corrects` do.
 
-**Limits.** A lone part of a library's list without `HasRandomKey` is missed if its rows have moved by over 128, as is a scattered part beyond twice the order's length. The first stays open
-(`TestKnownIssueResolvedListMissesALoneMovedPart`): its tag cannot be told from the chance match of another list, and dismissing every match would leave a part unpaid after one later list in seven, at 10,000 rows (calculated).
+**What failed first.** Four rules tried to recognise the key's parts by tag: from a foreign part for row 0, by following the lengths of parts, within 128 rows of their index, and by neighbours among the first rows
+below twice the order's length. A language-model tester broke each with an edited, sorted or [shortened](bug-shortened-list.md) file. Trying more first rows only made chance matches likelier: one later list in 830 at 10,000 rows (calculated).
 
-**Chance matches.** The first part of a later list matched once in 830 times for 10,000 rows (calculated), and its equal rows then showed as paid. A row is now confirmed only if the tag is that of row 0 or of the
-part's own index (within 128 for a list start), or if the part signed next to it matches within 128 rows. The rows of any other match are dismissed, which reads "May be paid"
-(`TestRowIsNotConfirmedByATagThatMayMatchByChance`). A collision of 24-bit tags can still confirm rows falsely, for under one in 10,000 later lists of 10,000 rows (calculated).
+**Rejected.** Skipping every row that another copy has ever paid: a restored wallet could then never pay a weekly list.
 
-**Rejected.** Trying the tag of every row index: with 24 bits, one foreign part in 1,700 would match a list of 10,000 rows, and last week's equal rows would show as paid.
+**Unread history.** With over 256 unread transactions, a resolved list was compared with none of them, so on an old account the rule did nothing just after a restore. It now waits for the latest 256
+(`TestResolvedListWaitsForTheLatestUnreadTransactions`). Found by a model's reading.
 
-**Cost.** The user must check dismissed rows. None for other orders. **Tests.** `TestResolvedListSkipsTheRowsThatItsKeyHasPaid`, `TestResolvedListSkipsARowThatTheNextEditHasMoved`, `TestResumedListSkipsTheRowsThatAnotherCopyPaidFromAnEditedFile`, `TestResumedListSkipsTheRowsThatAnotherCopyPaidFromASortedFile`.
+**Still open.** A key that was used before those is not seen until the wallet has read that far (`TestKnownIssueResolvedListDoesNotWaitForOlderUnreadTransactions`). An unused key and such a key give the wallet the same input until
+it has read everything, so the only fix makes every resolved list wait for that: 35 hours after a year of weekly lists of 10,000 rows (calculated).
+
+**Still open.** A part of another key matches one of the three first rows once in 5.6 million times, and its equal rows are then confirmed (`TestKnownIssueListWithTheTagAndRowsOfAnotherIsReportedPaid`). The 24-bit tag is all that a list's
+transaction holds of its key, so two keys with one tag and the same rows sign the same bytes, and neither the wallet nor the ledger can tell a repeat from a new list. Parts cannot get a longer identifier, because
+[0.3.0's fill a packet](bug-copies-pay-twice.md) and must still be recognised.
+
+**Cost.** The user must check dismissed rows, which include those that a later week has paid. Parts of a sorted file that the third rule confirmed are now dismissed.
+
+**Tests.** `orderbook/resolution_test.go`, and `TestResolvedList…` and `TestResumedList…` in client/conflicts_test.go.

@@ -144,7 +144,7 @@ func Load(
 			book.assignSeed(order)
 		} else if order.needsID() {
 			book.MarkChanged(order)
-			order.assignID(order.Seed)
+			order.ID = deriveOrderID(order.Key, order.Seed)
 		}
 		book.AddFingerprints(order.ListFingerprints())
 	}

@@ -67,6 +67,10 @@ func (b *Book) countAwaited(order *Order) uint64 {
 		}
 		return min(b.CountUnread(0, order.ComparisonEnd), maxAwaitedEntries)
 	}
+	if areRecentNext && order.IsResolved && !order.IsKeyNew && len(order.PayoutID) == 0 {
+		// It is not held again, so it waits for as many entries as any order does, which may have paid its rows.
+		return b.CountUnread(order.ComparisonEnd-min(order.ComparisonEnd, maxAwaitedEntries), order.ComparisonEnd)
+	}
 	return b.CountUnread(order.FirstCompared, order.ComparisonEnd)
 }
 

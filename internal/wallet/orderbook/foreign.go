@@ -35,7 +35,6 @@ type ForeignPart struct {
 	Tag         []byte             `json:"tag,omitempty"`
 	ID          []byte             `json:"order_id,omitempty"`
 	Fingerprint ledger.Fingerprint `json:"fingerprint,omitempty"`
-	IsListStart bool               `json:"list_start,omitempty"`
 	Rows        []ledger.Output    `json:"rows"`
 	Outcomes    []ledger.Outcome   `json:"outcomes"`
 }
@@ -178,7 +177,7 @@ func splitForeignParts(contents *ledger.UnsignedTransaction, outcomes []ledger.O
 		count := part.RowCount
 		fingerprint := ledger.ComputeFingerprint(part.Tag, contents.Payout, rows[:count])
 		foreign := ForeignPart{Tag: part.Tag[:], Fingerprint: fingerprint, Rows: rows[:count], Outcomes: outcomes[:count]}
-		if foreign.IsListStart = contents.Check == ledger.CheckListStart; part.HasID() {
+		if part.HasID() {
 			foreign.ID = part.ID[:]
 		}
 		parts = append(parts, foreign)

@@ -113,8 +113,8 @@ type Order struct {
 	// this one amends: it is not compared with earlier entries.
 	BaseCount     uint64 `json:"base_count,omitempty"`
 	FirstCompared uint64 `json:"first_compared,omitempty"`
-	// ExecutionBase is Account.Base.Count at the order's first outcome.
-	ExecutionBase uint64 `json:"execution_base,omitempty"`
+	// ExecutionIndex is that of the sent entry with the order's first outcome, or 0 if an earlier release stored that.
+	ExecutionIndex uint64 `json:"execution_index,omitempty"`
 	// HasSeenForeign is set once the Book has found foreign entries after the order was entered.
 	HasSeenForeign bool `json:"seen_foreign,omitempty"`
 	// IsResolved is set once the user has chosen to pay held rows.
@@ -322,11 +322,12 @@ func (b *Book) deriveSeed(key string, attempt uint64) []byte {
 
 func (o *Order) needsID() bool { return len(o.Rows) == 1 && len(o.PayoutID) == 0 && len(o.ID) == 0 }
 
-// assignID derives the ID from a sale's ID, so that it is equal under every key of the account, or else from seed.
-func (o *Order) assignID(seed []byte) {
-	if o.ID = deriveSaleOrderID(o.Key); o.ID == nil {
-		o.ID = hashToOrderID(seed)
+// deriveOrderID derives the ID from a sale's ID, so that it is equal under every key of the account, or else from seed.
+func deriveOrderID(key string, seed []byte) []byte {
+	if id := deriveSaleOrderID(key); id != nil {
+		return id
 	}
+	return hashToOrderID(seed)
 }
 
 func hashToOrderID(data []byte) []byte {
@@ -338,7 +339,7 @@ func hashToOrderID(data []byte) []byte {
 // equal tags once in 2^24 times, and the ledger could take the second for a repeat, so that one takes the next seed.
 func (b *Book) assignSeed(order *Order) {
 	if order.needsID() {
-		order.assignID(b.deriveSeed(order.Key, 0))
+		order.ID = deriveOrderID(order.Key, b.deriveSeed(order.Key, 0))
 	}
 	for attempt := uint64(0); ; attempt++ {
 		order.Seed = b.deriveSeed(order.Key, attempt)

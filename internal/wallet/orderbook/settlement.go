@@ -180,14 +180,14 @@ func (b *Book) settleEntry(proof *Proof, offset int, result *Result) {
 	case outcomes[0] == ledger.OutcomeStaleCheck:
 		b.releaseRefused(proof.Packet, transaction)
 	default:
-		b.applyOutcomes(proof, transaction, version, outcomes)
+		b.applyOutcomes(proof, index, transaction, version, outcomes)
 		b.removeTransaction(proof.Packet, transaction)
 		result.Executions = append(result.Executions, Execution{offset, version, outcomes})
 	}
 }
 
 func (b *Book) applyOutcomes(
-	proof *Proof, transaction *Transaction, version ledger.Transaction, outcomes []ledger.Outcome,
+	proof *Proof, entryIndex uint64, transaction *Transaction, version ledger.Transaction, outcomes []ledger.Outcome,
 ) {
 	id := version.ComputeID().String()
 	var previous *Order
@@ -207,7 +207,7 @@ func (b *Book) applyOutcomes(
 			order.FirstOutputs[id] = outputIndex
 		}
 		if order.FinalAt.IsZero() {
-			order.ExecutionBase = b.Base.Count
+			order.ExecutionIndex = entryIndex
 		}
 		previous, order.FinalAt = order, proof.Time
 		row.TransactionID = id
