@@ -299,6 +299,26 @@ func TestPayoutIsHeldIfItsKeyHasPaidOwnMoney(t *testing.T) {
 	})
 }
 
+func TestPayoutWaitsForTheUnreadPaymentOfItsKey(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		original := n.connectPhone(0, lossless)
+		original.payAndConfirm("week", buildList(2, 5)...)
+		n.executeCancels(0, 1, 30)
+		n.Require(original.Close())
+		n.Require(n.restoreFromPhrase(0).repeatKeyAsPayout())
+	})
+}
+
+func TestPayoutWithAnUnusedKeyIsSentOnceTheHistoryIsRead(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		n.executeCancels(0, 0, 30)
+		phone := n.restoreFromPhrase(0)
+		_, err := phone.Pay(Order{Key: "week", Outputs: buildList(2, 5), PayoutID: DerivePayoutID("week")})
+		n.Require(err)
+		phone.waitForStatus("week", StatusRejected, recoveryTimeout) // No such payout is approved.
+	})
+}
+
 func TestOwnPaymentsDoNotStarveAList(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		const paymentCount = 30

@@ -45,16 +45,6 @@ func TestKnownIssueResolvedListDoesNotWaitForOlderUnreadTransactions(t *testing.
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) { knownissue.ExpectFailure(n.t, n.resolveEditedListAmongUnread(0, 300)) })
 }
 
-func TestKnownIssuePayoutDoesNotWaitForTheUnreadPaymentOfItsKey(t *testing.T) {
-	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-		original := n.connectPhone(0, lossless)
-		original.payAndConfirm("week", buildList(2, 5)...)
-		n.executeCancels(0, 1, 30)
-		n.Require(original.Close())
-		knownissue.ExpectFailure(n.t, n.restoreFromPhrase(0).repeatKeyAsPayout())
-	})
-}
-
 func TestKnownIssueRestoredBuyerHoldsANewKeyToItsShop(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		buyer, saleID := n.openOfflinePhone(0), generateSaleID()

@@ -4,7 +4,10 @@
 
 **How it showed.** The original wallet refuses that ID with `--payout`. A restored one sent it, since a payout is not compared with other copies' transactions.
 
-**Fix.** It is held once the wallet has read a payment under its key. **Test.** `TestPayoutIsHeldIfItsKeyHasPaidOwnMoney`.
+**Fix.** A payout with a caller's key waits for the unread entries like any other order, and is held if one has paid under its key without a payout, or if there are over 256.
 
-**Still open.** A payout does not wait for unread entries (`TestKnownIssuePayoutDoesNotWaitForTheUnreadPaymentOfItsKey`). Waiting was judged by reasoning: a restored field worker reads one part of a list
-in two slots, so every payout would wait for up to an hour and a half, and be held beyond that.
+**What failed first.** It was held only by entries that the wallet had already read, which just after a restore are none.
+
+**Cost.** On a restored wallet, a payout with an ID waits two slots per part of an earlier list: at most 85 minutes (calculated). One without an ID does not wait, and the ledger still pays its rows once.
+
+**Tests.** `TestPayoutIsHeldIfItsKeyHasPaidOwnMoney`, `TestPayoutWaitsForTheUnreadPaymentOfItsKey`, `TestPayoutWithAnUnusedKeyIsSentOnceTheHistoryIsRead`.

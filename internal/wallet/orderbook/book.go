@@ -175,7 +175,6 @@ func (b *Book) AddOrder(order *Order) {
 	b.startLimit(order)
 	b.RequireCheck(order)
 	b.requireComparison(order)
-	b.limitRepeatedPayout(order)
 	b.holdIfExpired(order)
 }
 

@@ -20,9 +20,9 @@ const (
 	recentEntryCount = 32
 )
 
-// needsComparison is false for a payout, whose rows the ledger pays once under any key.
+// needsComparison concerns only the key of a payout: the ledger pays its rows once, unless they were paid without it.
 func (o *Order) needsComparison() bool {
-	return len(o.PayoutID) == 0 && (!o.IsKeyNew || o.isNewList() || o.MayBeRerun)
+	return !o.IsKeyNew || len(o.PayoutID) == 0 && (o.isNewList() || o.MayBeRerun)
 }
 
 // isNewList reports whether the order must not pay an account that another copy has paid.
@@ -102,6 +102,12 @@ func (b *Book) compareOrder(order *Order) {
 		b.adoptForeignRows(order)
 		if isComplete && order.IsSentByPhone() && order.HasRow(StatusQueued) {
 			b.voidForeignParts(order)
+		}
+		return
+	}
+	if len(order.PayoutID) > 0 {
+		if !isComplete || b.hasPaidKeyWithoutPayout(order) {
+			order.Limit, order.IsLimitFixed = 0, true
 		}
 		return
 	}

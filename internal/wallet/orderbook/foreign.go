@@ -140,7 +140,6 @@ func (b *Book) ReadPage(packet uint64, page *ledger.Page, acceptsUndisclosed boo
 		if order.ComparisonEnd > 0 {
 			order.delayAfter(packet)
 		}
-		b.limitRepeatedPayout(order)
 	}
 	b.holdExpired()
 	return read

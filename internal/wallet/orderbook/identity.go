@@ -108,21 +108,15 @@ func (b *Book) adoptForeignOutcomes(order *Order) {
 	}
 }
 
-// limitRepeatedPayout holds a payout whose key has paid from the account's own money, in an entry of Foreign. The ledger
-// does not count those rows as the payout's.
-func (b *Book) limitRepeatedPayout(order *Order) {
-	if len(order.PayoutID) == 0 || order.IsKeyNew || order.IsResolved {
-		return
-	}
-	tag := order.getTag(Span{})
+// hasPaidKeyWithoutPayout reports whether an entry of Foreign has paid from the account's own money under the key of
+// order. The ledger does not count those rows as a payout's.
+func (b *Book) hasPaidKeyWithoutPayout(order *Order) bool {
+	identity := b.buildIdentity(order)
 	isPayment := func(part ForeignPart) bool {
-		return bytes.Equal(part.Tag, tag[:]) && slices.ContainsFunc(part.Outcomes, isPaid) &&
-			part.Fingerprint == ledger.ComputeFingerprint(tag, ledger.PayoutID{}, part.Rows)
+		return identity.isFirstPart(part) && slices.ContainsFunc(part.Outcomes, isPaid) &&
+			part.Fingerprint == ledger.ComputeFingerprint(ledger.OrderTag(part.Tag), ledger.PayoutID{}, part.Rows)
 	}
-	if slices.ContainsFunc(b.Foreign, func(entry *ForeignEntry) bool { return slices.ContainsFunc(entry.Parts, isPayment) }) {
-		b.MarkChanged(order)
-		order.Limit, order.IsLimitFixed = 0, true
-	}
+	return slices.ContainsFunc(b.Foreign, func(entry *ForeignEntry) bool { return slices.ContainsFunc(entry.Parts, isPayment) })
 }
 
 // mayHaveForeignExecution reports whether an entry before Base may have executed a part of order.

@@ -122,7 +122,7 @@ func (b *Book) holdIfExpired(order *Order) {
 		return
 	}
 	// compareOrder does this for the other orders.
-	if !order.needsComparison() && order.Limit > 0 && !b.mayHaveForeignExecution(order) {
+	if (len(order.PayoutID) > 0 || !order.needsComparison()) && order.Limit > 0 && !b.mayHaveForeignExecution(order) {
 		b.MarkChanged(order)
 		order.IsLimitFixed = false
 		return

@@ -48,6 +48,7 @@ func TestPayoutIsNotHeldForAForeignEntryThatCannotHaveExecutedIt(t *testing.T) {
 		if book.AddOrder(payout); testCase.isRead {
 			book.ReadPage(0, &ledger.Page{Sent: m.entries}, false)
 		}
+		book.AbandonComparisons()
 		book.NextSequence += 100
 		if book.holdExpired(); payout.summarizeRows() != testCase.expected {
 			t.Errorf("%s: the payout is %s, expected %s", name, payout.summarizeRows(), testCase.expected)
