@@ -11,6 +11,7 @@ import (
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 )
 
 // A code is one of these prefixes, and unpadded base32 with a checksum. Letter case and white space are ignored.
@@ -96,7 +97,8 @@ func (n *Network) decodeRequestCode(code string) (requestCode, error) {
 	if _, err = decoded.describe(); err == nil && !isQuery {
 		var nonce [32]byte
 		_, signature := ledger.Transaction(decoded.Data).SplitSignatures()
-		nonce, err = ledger.ComputeCommittedNonce(ledger.NonceOpening(signature), commitment)
+		contents, _ := ledger.Transaction(decoded.Data).Decode() // describe has decoded it.
+		nonce, err = ledger.ComputeCommittedNonce(ledger.NonceOpening(signature), orderbook.SelectSaleCommitment(&contents, decoded.saleID))
 		copy(signature, nonce[:])
 	}
 	if err != nil {

@@ -80,6 +80,17 @@ func TestKeyOfAnotherCopyIsHeldWhateverItsAgeOrRows(t *testing.T) {
 	}
 }
 
+func TestRestoredBuyerPaysANewKeyToItsShop(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		buyer, saleID := n.openOfflinePhone(0), generateSaleID()
+		time.Sleep(2 * slotLength)
+		buyer.signCode(saleID, newOutput(1, 5), saleID)
+		n.execute(buyer.listSigned()...)
+		n.restoreFromPhrase(0).readHistory().pay("rent", newOutput(1, 11))
+		n.Require(n.checkSpent(16, 5))
+	})
+}
+
 func TestKeyIsHeldIfAPaymentWithoutATagHasItsRecipient(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		n.execute(n.signAs(0, ledger.UnsignedTransaction{Kind: ledger.KindPayment, Outputs: []ledger.Output{{Recipient: 1, Amount: 100}}}))

@@ -1,12 +1,16 @@
 package client
 
 import (
+	"bytes"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/lab/knownissue"
+	"github.com/bilvana/mixledger/internal/lab/phonenet"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
@@ -45,12 +49,16 @@ func TestKnownIssueResolvedListDoesNotWaitForOlderUnreadTransactions(t *testing.
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) { knownissue.ExpectFailure(n.t, n.resolveEditedListAmongUnread(0, 300)) })
 }
 
-func TestKnownIssueRestoredBuyerHoldsANewKeyToItsShop(t *testing.T) {
+func TestKnownIssueRestoredBuyerOfVersion3HoldsANewKeyToItsShop(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-		buyer, saleID := n.openOfflinePhone(0), generateSaleID()
+		saleID := strings.Repeat("aa", saleIDSize)
+		contents, err := n.signSaleAsVersion3(saleID).Decode()
+		n.Require(err)
+		seed := phonenet.GetAccountSeed(0)
+		signed, _, err := contents.SignHedged(n.Chain.Genesis.ID(), ed25519.NewKeyFromSeed(seed[:]), nil, bytes.Repeat([]byte{0xaa}, saleIDSize))
+		n.Require(err)
 		time.Sleep(2 * slotLength)
-		buyer.signCode(saleID, newOutput(1, 5), saleID)
-		n.execute(buyer.listSigned()...)
+		n.execute(signed)
 		n.restoreFromPhrase(0).readHistory().pay("rent", newOutput(1, 11))
 		knownissue.ExpectFailure(n.t, n.checkSpent(16, 5))
 	})

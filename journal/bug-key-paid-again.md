@@ -27,8 +27,11 @@ These were judged by reasoning, and not built.
 [Order IDs](bug-copies-pay-twice.md) have since ended all but the last, and the collision of 24-bit tags. A sale is now held for the row of any entry that names no sale and is not proven to be
 of the wallet's key: always if 0.3.0 made the request, and otherwise until the user has once paid that row.
 
-**Still open.** A restored wallet cannot sign a sale's payment again, so it cannot tell its account's first sales from a replaced key's payments, and holds each new ID for those shops
-(`TestKnownIssueRestoredBuyerHoldsANewKeyToItsShop`). The fix is the sent count at the last key replacement ([format 4](format-4.md)), which was not built.
+A restored wallet could not sign a sale's payment again, since its nonce committed to the sale's ID. It thus took its account's first sales for a replaced key's payments, and held each new ID for those shops.
+A transaction whose order ID names the sale needs no such commitment, and now has none (`TestRestoredBuyerPaysANewKeyToItsShop`).
+
+**Still open.** That remains for sales that 0.3.0 paid (`TestKnownIssueRestoredBuyerOfVersion3HoldsANewKeyToItsShop`). A page omits half of each signature, and the nonce and the tag depend on 128 random bits that the wallet has lost, so such an
+entry is the same to it whichever key signed it. No certified state of format 3 says when a key was replaced, so a later format could not supply that either. Paying would repeat a replaced key's IDs.
 
 **Still open.** After that decision, a new request that 0.3.0 paid under a replaced key is paid again (`TestKnownIssueRequestThatVersion3PaidIsPaidAgainAfterAnEqualPurchase`). Its tag needs the
 old key, so it looks like any equal purchase, and holding it would hold that purchase every day for ever.

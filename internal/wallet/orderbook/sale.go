@@ -70,5 +70,15 @@ func deriveSaleOrderID(key string) []byte {
 	return nil
 }
 
+// SelectSaleCommitment returns what the signature of a code with contents commits to: the sale's ID, or nil if the order ID
+// already names the sale. A restored wallet can then sign the transaction again, which proves it to be of its key.
+func SelectSaleCommitment(contents *ledger.UnsignedTransaction, saleID string) []byte {
+	if len(contents.Parts) == 1 && bytes.Equal(contents.Parts[0].ID[:], DeriveSaleOrderID(saleID)) {
+		return nil
+	}
+	commitment, _ := hex.DecodeString(saleID) // The caller validates it.
+	return commitment
+}
+
 // DeriveSaleOrderID returns the ledger.OrderID of the sale's payments, or nil if saleID is malformed.
 func DeriveSaleOrderID(saleID string) []byte { return deriveSaleOrderID(SaleKeyPrefix + saleID) }

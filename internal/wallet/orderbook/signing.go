@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
-	"encoding/hex"
 	"errors"
 	"slices"
 
@@ -261,7 +260,7 @@ func (b *Book) signTransaction(transaction *Transaction, contents *ledger.Unsign
 	isCode := first.IsCarried && !first.CancelRequested && len(contents.Outputs) == 1
 	var commitment []byte
 	if isCode {
-		commitment, _ = hex.DecodeString(first.SaleID) // The caller of AddOrder validates it.
+		commitment = SelectSaleCommitment(contents, first.SaleID)
 	} else if contents.Check == ledger.CheckListStart {
 		commitment = b.hashLaterParts(transaction)
 	}
