@@ -218,6 +218,20 @@ func TestPaymentIsUnconfirmedDirectlyAfterASuspensionOrARestart(t *testing.T) {
 	})
 }
 
+func TestDeadlineThatPassedWhileClosedIsReportedAfterOpen(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone := n.openOfflinePhone(0)
+		phone.pay("bread", newOutput(1, 1))
+		n.Require(phone.Close())
+		time.Sleep(2 * time.Minute)
+		phone.start()
+		time.Sleep(slotLength)
+		if statuses := phone.listStatuses("bread"); !slices.Equal(statuses, []Status{StatusQueued, StatusUnconfirmed}) {
+			n.t.Errorf("OnUpdate reported %v, expected queued and unconfirmed", statuses)
+		}
+	})
+}
+
 func TestSaleThatAReplacedKeyMayHavePaidIsHeld(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		signSale := func(phone *testPhone, digits string) string {
