@@ -130,7 +130,7 @@ func (s *Session) PrepareCorrection(order Order) (_ Order, undecided []ledger.Ou
 		return Order{}, nil, NewError(KindNothingToRetry, "error.list_changed")
 	}
 	order = s.startAmendment(order, list)
-	rows := classifyRows(order, payments)
+	rows := classifyRows(order, s.prependPrunedLists(order, payments))
 	link := list.linkOutputs(rows.unpaid, true)
 	link.RemovedRowIDs = append(link.RemovedRowIDs, openIDs...)
 	if isAmendment {

@@ -3,6 +3,7 @@ package wallet
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -97,6 +98,25 @@ func buildExemptionFilter(order Order, list *paymentList, payments []client.Paym
 		isEarlierRound := index < lastRoundIndex || isRepeated[listKeys[payments[index].Key]]
 		return index < firstIndex && (isListed[account] || isEarlierRound && len(isReplacement) <= droppedCount)
 	}
+}
+
+// prependPrunedLists returns payments after one without a key, which stands for the lists that have left the history. It
+// has those accounts of order, and of the list that order amends, that they may have paid. An order that amends no
+// list gets payments alone.
+func (s *Session) prependPrunedLists(order Order, payments []client.Payment) []client.Payment {
+	list := findList(order.Corrects, payments)
+	if list == nil {
+		return payments
+	}
+	pruned, probe := client.Payment{}, order.convert()
+	for account := range buildRecipientSet(slices.Concat(order.Outputs, listOutputs(list.payments[0].Rows))) {
+		probe.Outputs = []client.Output{{Recipient: client.AccountFromIndex(account)}}
+		if rowCount, createdAt := s.Client.CountPrunedRecipients(probe); rowCount > 0 {
+			pruned.Rows = append(pruned.Rows, client.Row{Output: probe.Outputs[0], Status: client.StatusConfirmed})
+			pruned.CreatedAt = slices.MaxFunc([]time.Time{pruned.CreatedAt, createdAt}, time.Time.Compare)
+		}
+	}
+	return append([]client.Payment{pruned}, payments...)
 }
 
 // classifyRows compares order with payments, which are oldest first.

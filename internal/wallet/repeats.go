@@ -41,14 +41,14 @@ func (s *Session) FindRepeat(order Order) *Repeat {
 	if !order.isList() {
 		return s.findRepeatedPayment(order, payments)
 	}
-	if rows := classifyRows(order, payments); rows.newest != nil {
+	if rows := classifyRows(order, s.prependPrunedLists(order, payments)); rows.newest != nil {
 		repeat := &Repeat{
 			Key: rows.newest.Key, CreatedAt: rows.newest.CreatedAt, RowCount: len(order.Outputs) - len(rows.unpaid),
 			List: suggestList(order, payments),
 		}
 		if repeat.List != nil {
 			order.Corrects = repeat.List.Key
-			repeat.ListRowCount = len(order.Outputs) - len(classifyRows(order, payments).unpaid)
+			repeat.ListRowCount = len(order.Outputs) - len(classifyRows(order, s.prependPrunedLists(order, payments)).unpaid)
 		}
 		return repeat
 	}
