@@ -14,9 +14,9 @@
 **Cost.** A correction must list the paid rows. A registrar cannot read a payout, so their `submit` of a removal executes it and reports the rows as unknown.
 Two offline approvers get none of the online checks. A truthful description of the old `--from` rule was considered, but would have left the worker without the money.
 
-**Open:**
+**Open.** `TestKnownIssuePayerOfAnUnfundedPayoutSendsASupersededRowAlone`: the ledger need never have seen the superseded amount, so the same state and bytes are a purchase. Rejecting every plain payment
+to a recipient of the payer's open payout was written and run. It passes that test, but rejects the purchases that `TestSupersededListOfAnOldPayoutPaysNoRow` and `TestRemovedPayerCannotPayARowWithoutItsPayout`
+require. Their only remedy is to close the payout, and a run after a closure paid the superseded row again. Keeping the rule after a closure would bar a former field worker from those shops for good.
 
-| test | why |
-|---|---|
-| `TestKnownIssuePayerOfAnUnfundedPayoutSendsASupersededRowAlone` | The ledger need never have seen the superseded amount, so the same state and bytes are a purchase, which `TestSupersededListOfAnOldPayoutPaysNoRow` requires. Rejecting both would keep a former field worker from paying any recipient until the office closes the payout |
-| `TestKnownIssuePeriodFileOfARevokedRegistrarStaysValid` | Tokens are blind and all registrars share one key, so only revoking the authority ends them |
+`TestKnownIssuePeriodFileOfARevokedRegistrarStaysValid`: a token is a blind signature under the period's key, so one that the revoked registrar signs has the same distribution as one that a phone already holds.
+An entry therefore accepts both or neither. Neither disconnects every phone until its owner visits a registrar, and revoking the authority does that. A key per registrar would tell the entry who enrolled each phone.

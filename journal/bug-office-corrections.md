@@ -30,3 +30,7 @@ A language-model tester found more after these fixes.
 | An approver read "Unless an equal one has ever executed", and the issue executed after one from before the upgrade | The line ignored that format 3's records follow the repeat slot, and that older ones are not compared | It states the ledger's condition | `TestDescriptionStatesWhichEqualIssuesRejectAProposal` |
 | An offline correction of a payout from before 0.3.0 named a funding account, but its payer's money paid. A proposal of those versions that repeated another payout got no note | The description and the review assumed a funded payout | The line states the exception, and an online approver refuses the repetition | `TestApproverIsToldWhatAProposalFromBeforeFormat3Does` |
 | The new office said only "3 trailing bytes" to validators of 0.3.0 | It accepted their blocks, and sent them a payout of format 4 | It refuses a state of an earlier format, and says why | `TestEndToEndNewOfficeSaysThatTheNetworkAwaitsItsUpgrade` |
+
+**A tester's lead:** an offline `--replaces` of a correction of 0.3.0 is rejected after a reversal. That holds only if the correction omitted the reversed row, which the ledger keeps. Format 3 stored the same
+digest whether or not every listed row took effect, so the ledger cannot accept it as a base. The rejection moves nothing and says to correct online, which works:
+`TestOfflineCorrectionAfterAReversalNeedsAllRowsOfAFormat3Approval`.

@@ -26,4 +26,6 @@ Neither can be detected: rows have no expiry, which would mark the carried ones,
 Until then a row is `payable`, which claims only what the block shows. `payout report` reads closed payouts for this. Scripts that look for `unpaid` rows of an open payout must change.
 Tests: `TestRowIsUnpaidOnlyIfNoWithheldTransactionCanPayIt`, `TestReplayedBlocksMakeNoRowUnpaidByASlowClock`.
 
-**Open.** With that slow clock a paid row is still `payable` (`TestKnownIssueReplayedBlocksAreCurrentByASlowClock`).
+**Open.** With that slow clock a paid row is still `payable` (`TestKnownIssueReplayedBlocksAreCurrentByASlowClock`). No command that only reads can tell, for the reason above.
+A command that writes can, and that was written and run: a new office transaction without effect, which `payout report` signs with a fresh salt and waits for. It passes the test, and was withdrawn. Every report left a permanent
+record on every validator (49 B of snapshot, over 50 reports), and an auditor's or payer's key could fill blocks with them until the validators' memory runs out. That is worse than a status for which the ledger pays nothing twice.

@@ -33,3 +33,11 @@ The deletion of an old payout compares its rows with those of each other old one
 
 **Tests.** `TestNameOfADeletedFormat3PayoutCoversNoUnrelatedEarlierOne` and `TestNameOfAPayoutOfUnknownAgeCoversNoOther` (the former expected failures),
 `TestIncompleteApprovalDoesNotMakeAFormat2PayoutEarlier` and `TestNameOfAFormat3PayoutCoversItsSeriesAfterADeletion`.
+
+## An open approval of 0.2.0 repeated a payout of its own time
+
+**Found** by looking for the mistake of [open issues](bug-expired-proposal.md) elsewhere. Such an approval was compared only with funded payouts, so one file that was approved under two names was paid twice.
+
+**Fix.** Format 4 compares it with every payout. **Cost.** Next week's approval, if open at the upgrade, is signed again with `--repeats`.
+
+**Test.** `TestOldProposalDoesNotRepeatAnUnfundedPayout`. Four tests used such a repetition as their set-up, and now use rows that no other payout pays.

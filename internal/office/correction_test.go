@@ -236,14 +236,20 @@ func TestReviewRefusesAnOlderRepeatFromBeforeTheUpgrade(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			network, list := apitest.Start(t, 5), buildList(2, 3)
 			office := connectOffice(network, "approver-2")
-			for _, name := range names {
-				action := NewPayoutAction(name, []uint32{0}, list)
+			approveRows := func(name string, rows []payout.Row) {
+				action := NewPayoutAction(name, []uint32{0}, &payout.List{Rows: rows})
 				action.Kind = ledger.KindRevisePayout
 				requireNoError(t, submitAction(t, office, action))
 			}
+			// The second payout has the row that the first leaves unpaid.
+			approveRows(names[0], list.Rows)
+			_, err := office.RunPayout(t.Context(), PayoutRun{Name: names[0], List: &payout.List{Rows: list.Rows[1:]}, PayerKey: apitest.DeriveKey(0), RowsPerBlock: 2})
+			requireNoError(t, err)
+			requireNoError(t, submitAction(t, office, Action{Kind: ledger.KindClosePayout, PayoutName: names[0]}))
+			approveRows(names[1], list.Rows[:1])
 			next := NewPayoutAction("next", []uint32{0}, list)
 			next.Repeats = names[0]
-			_, err := office.ReviewAction(t.Context(), next)
+			_, err = office.ReviewAction(t.Context(), next)
 			requireError(t, err, "repeats the rows or the name")
 			next.Repeats = names[1]
 			_, err = office.ReviewAction(t.Context(), next)

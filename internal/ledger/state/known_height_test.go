@@ -170,6 +170,7 @@ func TestCorrectionCannotReplaceAnApprovalThatLostARow(t *testing.T) {
 		"paid row changed before the upgrade": {chain.Format3, buildRows(1, 57, 2, 20), rejected},
 		"unknown account":                     {chain.Format4, buildRows(1, 75, 2, 20, 9, 1), rejected},
 		"paid row omitted":                    {chain.Format4, buildRows(2, 21), confirmed},
+		"paid row omitted before the upgrade": {chain.Format3, buildRows(2, 21), rejected},
 		"complete before the upgrade":         {chain.Format3, buildRows(1, 75, 2, 21), confirmed},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -181,6 +182,23 @@ func TestCorrectionCannotReplaceAnApprovalThatLostARow(t *testing.T) {
 			f.commitInSlots(10)
 			f.requireOutcomes(f.signReplacing(week, buildRows(2, 25)), test.expected)
 		})
+	}
+}
+
+// The state of format 3 does not show whether a correction omitted a reversed row, or lost a row that it listed.
+func TestOfflineCorrectionAfterAReversalNeedsAllRowsOfAFormat3Approval(t *testing.T) {
+	const confirmed = ledger.OutcomeConfirmed
+	for expected, rows := range map[ledger.Outcome][]ledger.Output{confirmed: buildRows(1, 57, 2, 20), ledger.OutcomeApprovalChanged: buildRows(2, 20)} {
+		f, week := newFormatFixture(t, chain.Format3, 3, 1000), approval{name: "week", payers: []uint32{0}, rows: buildRows(1, 75, 2, 20)}
+		f.requireApproval(week, confirmed)
+		f.requireOutcomes(f.signRelease("week", 0, 1, 75, 2, 20), confirmed, confirmed)
+		f.requireOutcomes(f.signReversal("week", 1, 0, 75), confirmed)
+		week.rows = rows
+		f.requireApproval(week, confirmed)
+		f.commitInSlots(10)
+		f.requireOutcomes(f.signOnlineReversal("week", 2, 20), confirmed)
+		f.requireOutcomes(f.signReplacing(week, buildRows(2, 25)), expected)
+		f.requireApproval(approval{name: "week", payers: week.payers, rows: buildRows(2, 25)}, confirmed)
 	}
 }
 

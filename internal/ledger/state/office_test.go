@@ -107,7 +107,7 @@ func TestApprovedRowCannotBePaidWithoutItsPayout(t *testing.T) {
 		f.requireOutcomes(f.signPayment(0, buildRows(2, 10, 3, 20, 3, 1)...), ledger.OutcomeNeedsPayout, ledger.OutcomeNeedsPayout, ledger.OutcomeConfirmed)
 		f.reloadSnapshot()
 	}
-	next := ledger.UnsignedTransaction{Kind: ledger.KindApprovePayout, Payout: ledger.PayoutID{2}, Payers: []uint32{0}, Outputs: buildRows(2, 10)}
+	next := ledger.UnsignedTransaction{Kind: ledger.KindApprovePayout, Payout: ledger.PayoutID{2}, Payers: []uint32{0}, Outputs: buildRows(3, 20)}
 	f.requireOutcomes(f.signUnsigned(next), ledger.OutcomeConfirmed)
 	f.requireOutcomes(f.signNext(ledger.UnsignedTransaction{Kind: ledger.KindPayout, Payout: next.Payout, Outputs: next.Outputs}), ledger.OutcomeConfirmed)
 }

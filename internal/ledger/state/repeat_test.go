@@ -30,10 +30,22 @@ func TestOldProposalDoesNotRepeatAFundedPayout(t *testing.T) {
 		f, rows := newFixture(t, 3, 100), buildRows(1, 5)
 		f.requireApproval(approval{name: "week 5 again", payers: []uint32{0}, rows: rows}, ledger.OutcomeConfirmed)
 		f.requireOutcomes(f.signOldApproval(kind, "other", buildRows(2, 5)), ledger.OutcomeConfirmed)
-		f.requireOutcomes(f.signOldApproval(kind, "other, next week", buildRows(2, 5)), ledger.OutcomeConfirmed)
+		f.requireOutcomes(f.signOldApproval(kind, "other, next week", buildRows(2, 6)), ledger.OutcomeConfirmed)
 		f.requireOutcomes(f.signOldApproval(kind, "week 5", rows), ledger.OutcomeRepeatsEarlier)
 		f.reloadSnapshot()
 		f.requireOutcomes(f.signRelease("week 5", 0, 1, 5), ledger.OutcomeUnknownPayout)
+	}
+}
+
+// Two clerks approved one file under two names, and only the first proposal executed before the upgrade.
+func TestOldProposalDoesNotRepeatAnUnfundedPayout(t *testing.T) {
+	for _, kind := range []ledger.Kind{ledger.KindApprovePayout, ledger.KindRevisePayout} {
+		for format, expected := range map[chain.Format]ledger.Outcome{chain.Format3: ledger.OutcomeConfirmed, chain.Format4: ledger.OutcomeRepeatsEarlier} {
+			f, rows := newFormatFixture(t, chain.Format2, 3, 100), buildRows(1, 5)
+			f.requireOutcomes(f.signOldApproval(kind, "week", rows), ledger.OutcomeConfirmed)
+			f.setParent(1000, chain.Protocol{Format: format})
+			f.requireOutcomes(f.signOldApproval(kind, "final", rows), expected)
+		}
 	}
 }
 

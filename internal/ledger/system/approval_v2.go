@@ -18,7 +18,7 @@ func (e *Editor) ApprovePayout(contents *ledger.UnsignedTransaction, accountCoun
 		return contents.RepeatOutcome(ledger.OutcomePayoutClosed)
 	case payout.isRevised() || payout.IsFunded():
 		return contents.RepeatOutcome(ledger.OutcomeApprovalChanged) // It would restore withdrawn rows and payers.
-	case e.repeatsFundedPayout(payout, "", contents.Outputs):
+	case e.repeatsOtherPayout(payout, "", contents.Outputs):
 		return contents.RepeatOutcome(ledger.OutcomeRepeatsEarlier)
 	case !payout.addPayers(contents.Payers):
 		return contents.RepeatOutcome(ledger.OutcomeLimitExceeded)
@@ -51,7 +51,7 @@ func (e *Editor) RevisePayout(contents *ledger.UnsignedTransaction, accountCount
 	if rows == nil {
 		return outcomes
 	}
-	if e.repeatsFundedPayout(payout, contents.Revision.Name, rows.ListApproved()) {
+	if e.repeatsOtherPayout(payout, contents.Revision.Name, rows.ListApproved()) {
 		return contents.RepeatOutcome(ledger.OutcomeRepeatsEarlier)
 	}
 	e.replaceApproval(payout, rows, contents)
@@ -59,12 +59,12 @@ func (e *Editor) RevisePayout(contents *ledger.UnsignedTransaction, accountCount
 	return outcomes
 }
 
-// repeatsFundedPayout reports whether name, or the outputs that payout lacks, repeat a payout of format 3, which the
-// signers of an older proposal cannot have seen.
-func (e *Editor) repeatsFundedPayout(payout *Payout, name string, outputs []ledger.Output) bool {
+// repeatsOtherPayout reports whether name, or the outputs that payout lacks, repeat another payout, which an
+// approval of these kinds cannot acknowledge. Before format 4 only a funded one counts.
+func (e *Editor) repeatsOtherPayout(payout *Payout, name string, outputs []ledger.Output) bool {
 	var rows, added *Payout
 	for _, other := range e.next.Payouts {
-		if !other.IsFunded() {
+		if other == payout || !other.IsApproved() || !other.IsFunded() && e.protocol.Format < chain.Format4 {
 			continue
 		}
 		if added == nil {

@@ -115,7 +115,7 @@ func TestDatesSelectBlocks(t *testing.T) {
 func evictClosedRows(t *testing.T, network *apitest.Network) {
 	for index := range 256 {
 		for _, kind := range []ledger.Kind{ledger.KindApprovePayout, ledger.KindClosePayout} {
-			contents := ledger.UnsignedTransaction{Kind: kind, Payout: ledger.PayoutID{byte(index)}, Payers: []uint32{4}, Outputs: []ledger.Output{{Amount: 1}}}
+			contents := ledger.UnsignedTransaction{Kind: kind, Payout: ledger.PayoutID{byte(index)}, Payers: []uint32{4}, Outputs: []ledger.Output{{Amount: 1 + uint64(index)}}}
 			transaction, err := contents.Sign(network.Genesis.ID(), apitest.DeriveKey("approver-1"), apitest.DeriveKey("approver-2"))
 			requireNoError(t, errors.Join(err, network.Submit(t.Context(), [][]byte{transaction})))
 		}
