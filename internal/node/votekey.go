@@ -50,10 +50,12 @@ func (s *voteSigner) Sign(message []byte) (signature chain.Signature) {
 
 // isRetired reports whether key was in an earlier roster, and is not in latest.
 func (n *Node) isRetired(latest *chain.Roster, key chain.VoteKey) bool {
-	if _, isMember := latest.FindVoteKey(key); isMember {
-		return false
-	}
-	hasKey := func(member chain.Member) bool { return member.VoteKey == key }
+	_, isMember := latest.FindVoteKey(key)
+	return !isMember && n.wasAdmitted(latest, func(member chain.Member) bool { return member.VoteKey == key })
+}
+
+// wasAdmitted reports whether a member of latest or of an earlier roster satisfies hasKey.
+func (n *Node) wasAdmitted(latest *chain.Roster, hasKey func(chain.Member) bool) bool {
 	for epoch := range latest.Epoch {
 		encoded, _ := n.replica.ReadTransition(epoch) // A missing transition fails to decode.
 		if transition, err := wire.Decode(encoded, chain.ReadTransition); err == nil && slices.ContainsFunc(transition.Change.Upsert, hasKey) {
@@ -69,6 +71,14 @@ func (n *Node) checkRetiredKeys(roster *chain.Roster, change chain.RosterChange)
 		if n.isRetired(roster, member.VoteKey) {
 			return fmt.Errorf("the vote key of %q was removed earlier, and a removed validator erases it; "+
 				"run `mixledger init` in a new directory, and add that descriptor", member.Name)
+		}
+		// A descriptor holds the first mix key, which only a member that stays in the roster need not use again.
+		hasMixKey := func(other chain.Member) bool { return other.MixKey == member.MixKey }
+		staysMember := !slices.Contains(change.Remove, member.Name) &&
+			slices.ContainsFunc(roster.Members, func(other chain.Member) bool { return other.Name == member.Name && hasMixKey(other) })
+		if !staysMember && n.wasAdmitted(roster, hasMixKey) {
+			return fmt.Errorf("the mix key of %q has been in the roster before, and a validator erases it at its first rotation; "+
+				"to rename or readmit a member, run `mixledger init` in a new directory, and add that descriptor", member.Name)
 		}
 	}
 	return nil

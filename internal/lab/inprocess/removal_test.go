@@ -209,3 +209,19 @@ func TestKnownIssueKeysErasedOnAnAbandonedChainPreventTheRecovery(t *testing.T) 
 	}
 	knownissue.ExpectFailure(t, resumeChainBeforeRemovals(t, 3*time.Minute))
 }
+
+func TestChangeThatPublishesAnErasedMixKeyIsRefused(t *testing.T) {
+	Run(t, 4, func(t *testing.T, n *Network) {
+		member := n.Genesis.Members[3]
+		for _, name := range []string{member.Name, "renamed"} {
+			added := member
+			added.Name = name
+			change := chain.RosterChange{Remove: []string{member.Name}, Upsert: []chain.Member{added}}
+			if _, err := n.GetAdmin(0).SubmitChange(t.Context(), change, n.approveChange(change)); err == nil || !strings.Contains(err.Error(), "mix key") {
+				t.Fatalf("adding the keys again as %q returned %v, expected a refusal", name, err)
+			}
+		}
+		member.Stake++
+		n.submitChange(chain.RosterChange{Upsert: []chain.Member{member}})
+	})
+}
