@@ -26,6 +26,10 @@ func (l watchedLinks) GetLastHeard(id chain.ValidatorID) time.Time {
 	return l.mesh.GetPeerState(uint16(id)).LastHeard
 }
 
+func (l watchedLinks) GetInstance(id chain.ValidatorID) uint64 {
+	return l.mesh.GetPeerState(uint16(id)).Instance
+}
+
 func (l watchedLinks) GetRTT(id chain.ValidatorID) time.Duration {
 	return l.mesh.GetPeerState(uint16(id)).RTT
 }

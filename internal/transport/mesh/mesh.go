@@ -65,6 +65,8 @@ type PeerState struct {
 	// HighestCounter grows with each datagram that the peer sends, and ReceivedCount with each one that is accepted.
 	// Both are reset when the peer restarts.
 	HighestCounter, ReceivedCount uint64
+	// Instance is a random value that changes when the peer restarts, or 0 without a session.
+	Instance uint64
 	// PortProbeSentAt is when the peer last said that it sent a port probe, and PortProbeArrivedAt when one arrived.
 	PortProbeSentAt, PortProbeArrivedAt time.Time
 }
@@ -217,6 +219,9 @@ func (m *Mesh) GetPeerState(id uint16) PeerState {
 		Connected: p.isConnected(m.readClock()), RTT: p.rtt.Mean, DatagramSize: p.datagramSize,
 		AnsweredPingAt: p.answeredPingAt, PortProbeSentAt: p.portProbeSentAt, PortProbeArrivedAt: p.portProbeArrivedAt,
 		HighestCounter: p.receivedCounters.Highest(), ReceivedCount: p.receivedCount,
+	}
+	if p.current != nil {
+		state.Instance = p.current.remoteInstance
 	}
 	if p.lastHeard != never {
 		state.LastHeard = m.origin.Add(p.lastHeard)

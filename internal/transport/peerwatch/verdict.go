@@ -47,7 +47,7 @@ type Verdict struct {
 func (v *Verdict) GetSuspects() chain.Bitmap { return v.Unavailable.Union(v.Degraded) }
 
 const (
-	// A peer that fails again within relapseSlots stays suspected until a third failure is overdue, and for at least
+	// A process that fails again within relapseSlots stays suspected until a third failure is overdue, and for at least
 	// minHoldSlots.
 	relapseSlots, minHoldSlots = 6, 3
 	// A peer is lagging from lagStrikeThreshold late blocks on, until as many blocks in time have cancelled them.
@@ -80,6 +80,11 @@ func (h *history) recordExchange(now time.Time, hasFailed bool, interval time.Du
 	if hasFailed {
 		h.failedAt, h.heldUntil = now, now.Add(h.holdDuration)
 	}
+}
+
+// clearFailures is for a new process, which must mix as soon as it is ready.
+func (h *history) clearFailures() {
+	h.isFailing, h.failedAt, h.holdDuration, h.heldUntil = false, time.Time{}, 0, time.Time{}
 }
 
 func (h *history) recordBlock(isLate bool) {

@@ -149,3 +149,22 @@ func (n *testNode) setLocalCauses(executionTime time.Duration, lossyPeerCount ch
 		n.lossyPeers.Set(id)
 	}
 }
+
+func TestOnlyFailuresOfOneProcessProlongASuspicion(t *testing.T) {
+	const failingID = 6
+	for restartCount, expected := range []Condition{Intermittent, Healthy} {
+		synctest.Test(t, func(t *testing.T) {
+			nodes := startNodes(t, make([]time.Duration, failingID+1)...)
+			nodes[failingID].isLying.Store(true) // A new process has a new link test.
+			for range 2 {
+				time.Sleep(30 * time.Second)
+				nodes[failingID].down.Store(true)
+				time.Sleep(12 * time.Second)
+				nodes[failingID].restartCount.Add(uint64(restartCount))
+				nodes[failingID].down.Store(false)
+			}
+			time.Sleep(15 * time.Second)
+			requireCondition(t, nodes[:failingID], failingID, expected)
+		})
+	}
+}

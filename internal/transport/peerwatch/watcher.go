@@ -43,6 +43,8 @@ type Links interface {
 	// GetLastHeard returns the time of the last datagram from id.
 	GetLastHeard(id chain.ValidatorID) time.Time
 	GetDatagramCounts(id chain.ValidatorID) DatagramCounts
+	// GetInstance returns a value that changes when id restarts, or 0 if it is unknown.
+	GetInstance(id chain.ValidatorID) uint64
 }
 
 // SavedBlock describes a validator's last block. SavedAt is a local time.
@@ -103,6 +105,7 @@ type peer struct {
 	datagramCounts   DatagramCounts // at the last heartbeat stage
 
 	// These are from its last heartbeat.
+	instance         uint64
 	sentAt           int64 // by its wall clock
 	ready, isBlocked bool
 	linkCondition    Condition
@@ -194,6 +197,10 @@ func (w *Watcher) HandleMessage(from chain.ValidatorID, message []byte) error {
 		return err
 	}
 	sender := &w.peers[from]
+	if instance := w.config.Links.GetInstance(from); instance != 0 && instance != sender.instance {
+		sender.instance = instance
+		sender.clearFailures()
+	}
 	sender.heardAt, sender.sentAt, sender.isSilent = now, received.sentAt, false
 	sender.ready, sender.isBlocked, sender.linkCondition = received.ready, received.isBlocked, received.linkCondition
 	sender.height, sender.savedAt = received.height, now.Add(-received.blockAge)

@@ -30,6 +30,7 @@ type testNode struct {
 	isIdle atomic.Bool
 	// extraBlockAge is what a faulty node adds to the age of its last block.
 	extraBlockAge atomic.Int64
+	restartCount  atomic.Uint64
 	// The Watcher's mutex guards these. The node loses a tenth of the datagrams from lossyPeers.
 	lossyPeers              chain.Bitmap
 	datagramCounts          [chain.MaxValidators]DatagramCounts
@@ -50,6 +51,10 @@ func (n *testNode) GetDatagramCounts(id chain.ValidatorID) DatagramCounts {
 	counts.Sent += 100
 	counts.Received += uint64(100 - selectIf(n.lossyPeers.Has(id), 10))
 	return *counts
+}
+
+func (n *testNode) GetInstance(id chain.ValidatorID) uint64 {
+	return 1 + n.nodes[id].restartCount.Load()
 }
 
 func (n *testNode) isDelivered(recipient *testNode) bool {
@@ -329,6 +334,8 @@ type answeringLinks struct{ pingCount atomic.Int64 }
 func (l *answeringLinks) Ping(chain.ValidatorID)                           { l.pingCount.Add(1) }
 func (l *answeringLinks) IsPingAnswered(chain.ValidatorID, time.Time) bool { return true }
 func (l *answeringLinks) GetLastHeard(chain.ValidatorID) time.Time         { return time.Now() }
+
+func (*answeringLinks) GetInstance(chain.ValidatorID) uint64 { return 0 }
 
 func (l *answeringLinks) GetDatagramCounts(chain.ValidatorID) DatagramCounts { return DatagramCounts{} }
 
