@@ -14,7 +14,7 @@ Each `bug-*.md` has the reasons. docs/performance.md has the alternating runs of
 
 ## Ledger
 
-- Disk: 6.4 kB for each account with 16 or more payments (380 MB at 60,000), in `data/scratch-N.tmp`, and up to two more snapshots while peers download them. One write per 16 payments, one read per about 15 (calculated).
+- Disk: 6.4 kB for each account with 32 or more payments (380 MB at 60,000), in `data/scratch-N.tmp`, which a stop leaves, and up to two more snapshots while peers download them. One write per 16 payments, one read per about 15 (calculated).
 - The upgrade to format 4 halts the chain until the operators approve it, and needs new wallets.
 - If most validators' clocks jump past a proposal's expiry, even briefly, it is signed again. Until real time catches up, offline proposals need `--known-block`.
 - A year of blocks takes 589 GB in place of 519 GB, and 30.8 GB per validator in place of 27.2 GB.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
+	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
 // environment holds the services that all parts of a replica use. It has no consensus state.
@@ -21,6 +22,8 @@ type environment struct {
 	clock   *clock
 	peers   *peerTable
 	outbox  *outbox
+	// scratchPool holds the files of order records. It is nil until the stores are opened.
+	scratchPool *vfs.ScratchPool
 }
 
 func newEnvironment(config Config, now time.Time) *environment {

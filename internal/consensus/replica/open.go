@@ -64,7 +64,7 @@ func (r *Replica) openFiles() (err error) {
 	if g.approvalsV2, err = readApprovalsV2(config.FS, config.KeyFS); err != nil {
 		return err
 	}
-	if err := vfs.RemoveScratchFiles(config.FS); err != nil {
+	if s.scratchPool, err = vfs.OpenScratchPool(config.FS); err != nil {
 		return err
 	}
 	if s.blocks, err = store.OpenBlockLog(config.FS); err != nil {
@@ -98,6 +98,9 @@ func (r *Replica) replayBlocks() error {
 
 // Close releases the replica's files. Everything is already durable.
 func (r *Replica) Close() error {
+	if r.scratchPool != nil {
+		r.scratchPool.KeepFiles()
+	}
 	errs := []error{r.store.closeState()}
 	if r.sync != nil {
 		r.sync.Close()

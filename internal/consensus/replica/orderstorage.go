@@ -5,14 +5,13 @@ import (
 
 	"github.com/bilvana/mixledger/internal/consensus/blocksync"
 	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
-	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
 // orderStorage implements ledgerstate.Storage in the data directory.
 type orderStorage struct{ store *chainStore }
 
 func (o orderStorage) CreateFile() (ledgerstate.ScratchFile, error) {
-	return vfs.CreateScratchFile(o.store.config.FS)
+	return o.store.scratchPool.OpenFile()
 }
 
 func (o orderStorage) ReportFailure(err error) { o.store.recordError(err) }

@@ -74,25 +74,27 @@ func TestStatusOffersASnapshotAboveTwoGigabytes(t *testing.T) {
 	}
 }
 
+// payTaggedOrders pays account 9 one unit for each of ledger.MaxParts tags from each of three accounts.
+func (n *testNetwork) payTaggedOrders(firstTagByte byte) {
+	for account := range 3 {
+		contents := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Packed: true, Account: uint32(account), Sequence: n.sequences[account]}
+		for index := range byte(ledger.MaxParts) {
+			contents.Parts = append(contents.Parts, ledger.Part{Tag: ledger.OrderTag{firstTagByte, index}, RowCount: 1})
+			contents.Outputs = append(contents.Outputs, ledger.Output{Recipient: 9, Amount: 1})
+		}
+		n.sequences[account]++
+		transaction, err := contents.Sign(n.genesis.ID(), n.keys[account])
+		n.requireNoError(err)
+		n.nodes[1].Submit(n.now, [][]byte{transaction})
+	}
+	n.runBlocks(5)
+}
+
 func TestDamagedOrderFileIsRebuiltAndNoOrderIsPaidTwice(t *testing.T) {
 	n := startNetwork(t, 4)
-	payOrders := func(firstTagByte byte) {
-		for account := range 3 {
-			contents := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Packed: true, Account: uint32(account), Sequence: n.sequences[account]}
-			for index := range byte(ledger.MaxParts) {
-				contents.Parts = append(contents.Parts, ledger.Part{Tag: ledger.OrderTag{firstTagByte, index}, RowCount: 1})
-				contents.Outputs = append(contents.Outputs, ledger.Output{Recipient: 9, Amount: 1})
-			}
-			n.sequences[account]++
-			transaction, err := contents.Sign(n.genesis.ID(), n.keys[account])
-			n.requireNoError(err)
-			n.nodes[1].Submit(n.now, [][]byte{transaction})
-		}
-		n.runBlocks(5)
-	}
 	// The snapshot of height 8 holds two of these rounds, and a later block the third.
 	for round := range byte(3) {
-		payOrders(round)
+		n.payTaggedOrders(round)
 	}
 	node := n.nodes[0]
 	node.restartWith(node.fs)
@@ -104,11 +106,41 @@ func TestDamagedOrderFileIsRebuiltAndNoOrderIsPaidTwice(t *testing.T) {
 		file, err := node.fs.OpenReadWrite(names[0])
 		n.requireNoError(err)
 		n.requireNoError(file.Truncate(0))
-		payOrders(2 - round)
+		n.payTaggedOrders(2 - round)
 	}
 	n.requireExecuted()
 	recipient, _ := node.store.state.GetAccount(9)
 	if paid, count := recipient.Balance-n.allocation[9].Balance, node.slowPaths["order records rebuilt"]; paid != 9*ledger.MaxParts || count != 3 {
 		t.Errorf("%d was paid after %d rebuilds, expected %d after 3", paid, count, 9*ledger.MaxParts)
+	}
+}
+
+// Deleting the order file, which has an extent for each active account, can take longer than a restart may.
+func TestRestartReusesTheOrderFileAndIgnoresItsContents(t *testing.T) {
+	const markerOffset = 1 << 20 // beyond the records
+	n := startNetwork(t, 4)
+	for round := range byte(3) {
+		n.payTaggedOrders(round)
+	}
+	node := n.nodes[0]
+	node.stop()
+	names := node.listScratchFiles()
+	if len(names) != 1 {
+		t.Fatalf("scratch files after the stop are %q, expected one", names)
+	}
+	n.requireNoError(vfs.WriteFileAtomic(node.fs, names[0], slices.Repeat([]byte{0xff}, markerOffset+1)))
+	n.requireNoError(vfs.WriteFileAtomic(node.fs, "scratch-7.tmp", []byte("a download")))
+	node.start()
+	for round := range byte(3) {
+		n.payTaggedOrders(round)
+	}
+	n.requireExecuted()
+	contents, err := vfs.ReadFile(node.fs, names[0])
+	if actual := node.listScratchFiles(); err != nil || len(contents) <= markerOffset || contents[0] == 0xff && contents[1] == 0xff || len(actual) != 1 {
+		t.Errorf("scratch files are %q, and %s has %d bytes (%v); expected only that file, overwritten in place", actual, names[0], len(contents), err)
+	}
+	recipient, _ := node.store.state.GetAccount(9)
+	if paid, count := recipient.Balance-n.allocation[9].Balance, node.slowPaths["order records rebuilt"]; paid != 9*ledger.MaxParts || count != 0 {
+		t.Errorf("%d was paid after %d rebuilds, expected %d after none", paid, count, 9*ledger.MaxParts)
 	}
 }

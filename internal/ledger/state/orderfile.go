@@ -17,6 +17,8 @@ import (
 
 const (
 	maxPendingRecords = 32
+	// maxUnstoredRecords take as much memory as storedRecords and maxPendingRecords, so an earlier write would save none.
+	maxUnstoredRecords = 2 * maxPendingRecords
 	// firstExtentSize holds a generation of single payments. Each further extent is twice the size of the one before.
 	firstExtentSize = 400 * recordSize
 	// filterWordCount gives 9 bits to each of ledger.OrderGeneration records, and makes storedRecords 256 bytes.
@@ -35,7 +37,7 @@ type ScratchFile interface {
 
 // Storage lets a State keep its order records on disk. A State with a nil Storage keeps them in memory.
 type Storage interface {
-	// CreateFile returns an empty file, which State.Close closes.
+	// CreateFile returns a file with arbitrary contents, which State.Close closes.
 	CreateFile() (ScratchFile, error)
 	// RebuildState computes the state at height anew, after the file has failed with cause.
 	RebuildState(height uint64, cause error) (*State, error)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"reflect"
 	"runtime"
 	"slices"
 	"testing"
@@ -182,4 +183,22 @@ func TestKnownIssueFalseSnapshotExceedsTheMemoryBudget(t *testing.T) {
 	}
 	runtime.KeepAlive([]any{f, snapshot, decoded})
 	knownissue.ExpectFailure(t, violation)
+}
+
+// Each first write of an account adds a page and an extent to a sparse file.
+func TestRecordsAreWrittenOnlyOnceThatSavesMemory(t *testing.T) {
+	f := newFixture(t, 2, 1)
+	f.state.SetStorage(&testStorage{fs: vfs.NewMemory()})
+	storedSize := int(reflect.TypeFor[storedRecords]().Size())
+	for size := recordSize; size <= firstExtentSize; size += recordSize {
+		f.state.orders.appendRecords(1, newerGeneration, make(recordList, recordSize))
+		generation, limit := f.state.orders.getLog(1).generations[newerGeneration], storedSize+maxPendingRecords*recordSize
+		memorySize := len(generation.pending)
+		if generation.stored != nil {
+			memorySize += storedSize
+		}
+		if isStored := generation.stored != nil; isStored != (size >= limit) || memorySize >= limit {
+			t.Fatalf("%d bytes of records take %d of memory, and isStored is %v; expected a write from %d on", size, memorySize, isStored, limit)
+		}
+	}
 }

@@ -215,7 +215,7 @@ func (t *orderTable) appendRecords(account uint32, generationIndex int, records 
 	generation := &t.editLog(account).generations[generationIndex]
 	generation.pending = append(generation.pending, records...)
 	generation.listEnd = max(generation.listEnd, records.findListEnd())
-	if len(generation.pending) >= maxPendingRecords*recordSize {
+	if count := len(generation.pending) / recordSize; count >= maxUnstoredRecords || generation.stored != nil && count >= maxPendingRecords {
 		t.storePending(account, generationIndex)
 	}
 }
