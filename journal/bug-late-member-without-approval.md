@@ -11,6 +11,9 @@ operator had approved after the quorum, since that approval is refused.
 adopts the claim of a third of the stake. That covers late approvers, wiped disks and later members. Only the epochs before that restart, and rosters that the chain
 lacks, count as abandoned, so a conflict among the later transitions is a fork again.
 
+**Failed first.** On real processes the late member answered the late approver's first probe, which had been queued before the restart, and made it abstain. The nonce now
+changes with the resumed chain.
+
 **Options.** Letting every restart abandon other chains would hide the fork that restored approvers cause. A flag in the restart block would split the votes of approvers who
 disagree on it, and change the format.
 

@@ -74,3 +74,7 @@ func (g *guard) isAbandonedBy(resumed protocol.ResumedChain) bool {
 	hasAllTransitions := g.rosters.GetEpoch() >= g.roster.Epoch
 	return resumed.RestartHeight > 0 && resumed.RestartHeight <= g.proof.Header.Height && hasAllTransitions && !g.hasRestartBlock(resumed)
 }
+
+// maskNonce converts between the signer's nonce and that on the wire. The reply to a probe that did not yet name the
+// resumed chain then counts as lost, since its sender may hold an abandoned one.
+func (g *guard) maskNonce(nonce uint64) uint64 { return nonce ^ g.resumed.RestartHeight }

@@ -130,4 +130,13 @@ func TestLateMemberOfAnAbandonedChainStopsNoValidatorWithoutAnApproval(t *testin
 	n.runBlocks(3)
 	n.requireRefusal(approver.ApproveRestartAfterFork(n.now, 4), "restart is complete")
 	n.requireNoError(n.findStopByLateMember(late, approver, blockCount))
+
+	// The first probe of a process is reliable, so a member answers it whenever it starts.
+	probe, _ := approver.guard.signer.BuildProbe()
+	vote := n.signVote(approver.id, chain.Vote{Type: chain.Prevote, Height: 1000})
+	reply := &protocol.ProbeReply{Nonce: probe.Nonce, Witness: &protocol.Certificate{Vote: vote.Vote, Signature: vote.Signature}}
+	n.requireNoError(approver.HandleMessage(n.now, late.id, protocol.Encode(reply)))
+	if state := approver.guard.signer.GetDiskState(); state != protocol.DiskTrusted {
+		t.Fatalf("after the reply to a probe from before the restart the disk is %v, expected trusted", state)
+	}
 }

@@ -104,6 +104,7 @@ func (g *guard) answerProbe(from chain.ValidatorID, probe *protocol.Probe) bool 
 }
 
 func (g *guard) handleProbeReply(from chain.ValidatorID, reply *protocol.ProbeReply) {
+	reply.Nonce = g.maskNonce(reply.Nonce)
 	if err := g.signer.HandleReply(g.roster.Members[from].VoteKey, reply); err != nil {
 		g.countDrop(err.Error())
 	}
@@ -141,7 +142,7 @@ func (g *guard) sendProbe() {
 		g.nextProbe = g.clock.now.Add(max(probeInterval, time.Duration(recipients.Count())*probeSpacing))
 		g.clock.wakeAt(g.nextProbe)
 		message := *probe
-		message.Resumed = g.resumed
+		message.Nonce, message.Resumed = g.maskNonce(probe.Nonce), g.resumed
 		g.outbox.broadcast(recipients, PriorityVote, isFirst, &message)
 	}
 }
