@@ -32,7 +32,7 @@ func listExamples() []Message {
 		&Actions{position, actions},
 		&Status{position, 1, true, false, SnapshotOffer{240, 1000, 1, chain.Hash{3}}, []*Vote{vote}, []*Certificate{certificate}, 1 << 40, ResumedChain{200, chain.Hash{7}}},
 		&ForkEvidence{chain.BlockProof{Header: chain.Header{Height: 299}}, chain.BlockProof{Header: chain.Header{Height: 300}}, chain.HeaderExtension{Round: 1}},
-		&ProbeReply{9, 299, 301, DiskTrusted, certificate, []SignerKey{{ID: 300}}},
+		&ProbeReply{9, 299, 301, DiskTrusted, certificate, []SignerKey{{ID: 300}}, true},
 		&Chunk{request, 3, chain.BlockProof{Header: chain.Header{Height: 300}}, data},
 	}
 }

@@ -79,6 +79,8 @@ type ProbeReply struct {
 	Witness *Certificate
 	// Keys describes the signers of Witness if their roster is not that of Probe.RosterEpoch.
 	Keys []SignerKey
+	// HasReachedThird means that the sender has the blocks of a third of the stake that is trusted or has said so too.
+	HasReachedThird bool
 }
 
 // GetKind implements Message.
@@ -87,7 +89,7 @@ func (*ProbeReply) GetKind() Kind { return KindProbeReply }
 func (p *ProbeReply) appendTo(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(binary.BigEndian.AppendUint64(buffer, p.Nonce), p.Height)
 	buffer = appendInteger(binary.AppendUvarint(buffer, p.Horizon), int(p.Disk))
-	return wire.AppendList(AppendOptionalCertificate(buffer, p.Witness), p.Keys)
+	return wire.AppendBool(wire.AppendList(AppendOptionalCertificate(buffer, p.Witness), p.Keys), p.HasReachedThird)
 }
 
 func (p *ProbeReply) readFrom(reader *wire.Reader) {
@@ -95,5 +97,6 @@ func (p *ProbeReply) readFrom(reader *wire.Reader) {
 		Nonce: reader.Uint64(), Height: reader.Bounded(maxHeight), Horizon: reader.Bounded(maxHeight),
 		Disk:    DiskState(readInteger(reader, int(DiskTrusted))),
 		Witness: ReadOptionalCertificate(reader), Keys: wire.ReadList(reader, chain.MaxValidators, readSignerKey),
+		HasReachedThird: reader.Bool(),
 	}
 }

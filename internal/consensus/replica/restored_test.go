@@ -347,3 +347,38 @@ func checkWitnessAfterPowerLoss(t *testing.T, voteAge time.Duration) error {
 	}
 	return nil
 }
+
+// Four of seven run at all times but during one restart, and the seventh never returns.
+func TestProcessRestartsDuringAHaltDoNotNeedEveryMember(t *testing.T) {
+	n := startNetwork(t, 7)
+	n.runBlocks(2)
+	for _, node := range n.nodes[4:] {
+		node.stop()
+	}
+	for _, index := range []int{0, 1, 0, 2, 3, 1, 2, 3, 0} {
+		n.runFor(slotLength)
+		takeBackups(n.nodes[index])()
+	}
+	n.runFor(slotLength)
+	n.nodes[4].start()
+	n.nodes[5].start()
+	n.runToHeight(n.getHeight()+2, time.Minute)
+}
+
+// The last two blocks are only on validator 6, which is down. Validators 0 and 1 have missed them, and keep running.
+func TestRestoredDisksDoNotConfirmEachOtherBesideLessThanATrustedThird(t *testing.T) {
+	n := startNetwork(t, 7)
+	n.runBlocks(2)
+	restore := takeBackups(n.nodes[2:6]...)
+	n.filter = func(from, to chain.ValidatorID, _ protocol.Message) bool { return from > 1 && to > 1 }
+	n.runUntil(10*slotLength, "two blocks", func() bool { return n.nodes[6].getHeight() >= 4 })
+	n.nodes[6].stop()
+	restore()
+	n.filter = nil
+	n.runFor(5 * time.Minute)
+	for _, node := range n.nodes[2:6] {
+		if state := node.guard.signer.GetDiskState(); state != protocol.DiskUnchecked {
+			t.Fatalf("the disk of validator %d is %v, expected unchecked", node.id, state)
+		}
+	}
+}

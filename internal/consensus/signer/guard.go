@@ -76,6 +76,7 @@ func (s *Signer) AnswerProbe(from chain.VoteKey, probe *protocol.Probe) *protoco
 	if s.IsUnconfirmedCopy() {
 		reply.Disk = protocol.DiskStale // It has probably lost its witnesses.
 	}
+	reply.HasReachedThird = s.hasReachedThird && reply.Disk != protocol.DiskStale
 	if record.Height == reply.Horizon && record.State.LockedRound != tendermint.NoRound {
 		reply.Horizon++
 	}
@@ -90,8 +91,9 @@ func (s *Signer) HandleReply(from chain.VoteKey, reply *protocol.ProbeReply) err
 	}
 	sender := s.getPeer(from)
 	s.hasNewInput = true
-	if previous := sender.reply; previous == nil || previous.Disk != protocol.DiskTrusted && previous.Disk != reply.Disk {
-		sender.reply = &protocol.ProbeReply{Height: reply.Height, Horizon: reply.Horizon, Disk: reply.Disk}
+	if previous := sender.reply; previous == nil ||
+		previous.Disk != protocol.DiskTrusted && (previous.Disk != reply.Disk || reply.HasReachedThird && !previous.HasReachedThird) {
+		sender.reply = &protocol.ProbeReply{Height: reply.Height, Horizon: reply.Horizon, Disk: reply.Disk, HasReachedThird: reply.HasReachedThird}
 	}
 	if sender.intactReply == nil && sender.reply.Disk >= protocol.DiskIntact {
 		sender.intactReply = sender.reply
@@ -186,17 +188,18 @@ func (s *Signer) selectPeers(roster *chain.Roster, predicate func(*peer) bool) (
 // sender's stake and nothing else. A stale peer has forgotten its witnesses too, so its reply does not count as a check.
 //
 // A quorum of unchecked disks proves nothing, since all of them may be old. A trusted third shares a validator with
-// every certificate. Without one, any missing member may be the only one that remembers a block.
+// every certificate. Without one, any missing member may be the only one that remembers a block. A peer that has
+// reached such a third has all the blocks that it had, and so counts for one while a halt withholds the quorum.
 func (s *Signer) checkReplies(now time.Time, hasReached func(time.Time) bool) {
 	roster := s.tip.Roster
 	reached := s.selectPeers(roster, func(p *peer) bool { return p.reply.Height <= s.tip.Height })
 	// These have lost blocks above the tip, and with them their witnesses.
 	ahead := s.selectPeers(roster, func(p *peer) bool { return p.reply.Horizon > s.tip.Height+2 })
-	trusted := reached.Subtract(ahead).Intersect(s.selectPeers(roster, func(p *peer) bool { return p.reply.Disk == protocol.DiskTrusted }))
+	trusted := reached.Subtract(ahead).Intersect(s.selectPeers(roster, func(p *peer) bool { return p.reply.Disk == protocol.DiskTrusted || p.reply.HasReachedThird }))
 	if self, isMember := roster.FindVoteKey(s.state.key); isMember {
 		reached.Set(self)
 	}
-	s.checkAt = time.Time{}
+	s.checkAt, s.hasReachedThird = time.Time{}, !s.tip.HasLaterRoster && roster.IncludesHonest(roster.SumStake(trusted))
 	if s.tip.HasLaterRoster {
 		return
 	}
@@ -222,7 +225,7 @@ func (s *Signer) checkReplies(now time.Time, hasReached func(time.Time) bool) {
 	isFirstStart := s.isLaunching && s.tip.Height == 0 && s.state.record.Height == 0
 	hasHeardAll := reached.Subtract(ahead) == roster.Occupied() && s.state.record.Height <= s.tip.Height+2
 	s.isSynchronized = true
-	s.isConfirmed = s.isConfirmed || roster.IncludesHonest(roster.SumStake(trusted)) ||
+	s.isConfirmed = s.isConfirmed || s.hasReachedThird ||
 		isFirstStart || !s.config.IsCopy && hasHeardAll && hasWaitedUntil(s.startedAt.Add(LaterRosterWait))
 	s.isChecked = s.isConfirmed && roster.IsQuorum(roster.SumStake(reached.Subtract(s.listStalePeers())))
 }

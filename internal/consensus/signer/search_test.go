@@ -145,7 +145,7 @@ func (p *process) describe() string {
 	for _, key := range slices.SortedFunc(maps.Keys(p.peers), func(a, b chain.VoteKey) int { return slices.Compare(a[:], b[:]) }) {
 		number := chaintest.DecodeSigner(key)
 		if peer := p.peers[key]; usesReplies && peer.reply != nil {
-			fmt.Fprint(&text, "reply", number, peer.reply.Height, peer.reply.Horizon, peer.reply.Disk, peer.hasForged)
+			fmt.Fprint(&text, "reply", number, peer.reply.Height, peer.reply.Horizon, peer.reply.Disk, peer.reply.HasReachedThird, peer.hasForged)
 		}
 		if certificate := p.peers[key].witness.certificate; certificate != nil && number <= honestCount {
 			fmt.Fprint(&text, "witness", number, certificate.Vote.Height, certificate.Signers[0])

@@ -81,6 +81,8 @@ type Signer struct {
 	startedAt, quorumAt, checkAt           time.Time
 	isLaunching                            bool
 	isSynchronized, isConfirmed, isChecked bool
+	// hasReachedThird is protocol.ProbeReply.HasReachedThird, as of the latest check of the replies.
+	hasReachedThird bool
 	// approvedHeight is the first height of the operator's approval of a restart, or 0.
 	approvedHeight uint64
 	// renewedHeight is the height of the latest RenewApproval, or 0.
