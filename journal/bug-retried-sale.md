@@ -7,6 +7,9 @@ The seller's incoming payment does not name the sale.
 
 **Cause.** A retry is a list of one row under a key of its own. The ledger has recorded the sale's order ID as rejected, and a summary describes one payment.
 
-**Still open.** No fix was tried. Refusing to retry or correct a sale's payment would end it, since the seller can make a new request.
+**Fix.** A sale's payment has no amendments. The one check that every retry and correction passes refuses it, and says to ask for a new request. The page had hidden only its retry button.
+A request whose payment 0.3.0 has retried shows that retry.
 
-**Test.** `TestKnownIssueRetryOfASaleIsNotLinkedToIt`.
+**Cost.** The seller makes a new request.
+
+**Tests.** `TestRejectedSaleIsPaidOnlyByANewRequest` replaces the expected-failure test, which needed the retry. It makes the same two assertions on the new request. `TestRequestThatVersion3RetriedReadsAlreadyPaid`.

@@ -37,8 +37,8 @@ func (s *Session) startAmendment(order Order, list *paymentList) Order {
 	return order
 }
 
-// checkAmendment returns an error unless the list that order amends is unchanged since order was prepared, and the
-// wallet has all later payments, one of which may have paid a row.
+// checkAmendment returns an error unless the list that order amends is no sale and is unchanged since order was prepared,
+// and the wallet has all later payments, one of which may have paid a row.
 func (s *Session) checkAmendment(order Order) error {
 	if order.Corrects == "" {
 		return nil
@@ -49,6 +49,8 @@ func (s *Session) checkAmendment(order Order) error {
 	switch list := findList(order.Corrects, s.Client.ListRetainedPayments()); {
 	case list == nil || list.payments[0].HasPrunedSuccessor:
 		return NewError(KindNothingToRetry, "error.incomplete_history", QuoteText(order.Corrects))
+	case list.isSale():
+		return NewError(KindNothingToRetry, "error.sale_not_amendable")
 	case list.getRevision() != order.Revision:
 		return NewError(KindNothingToRetry, "error.list_changed")
 	}

@@ -103,6 +103,10 @@ func (l *paymentList) addPayment(payment client.Payment) {
 
 func (l *paymentList) getKey() string { return l.payments[0].Key }
 
+// isSale reports whether the list is the payment of a sale, which has no amendments: the ledger's outcome for the sale's
+// order ID is final, and a payment with another ID would not name the sale.
+func (l *paymentList) isSale() bool { return l.payments[0].SaleID != "" }
+
 // getRevision returns a number that every change of the list raises.
 func (l *paymentList) getRevision() int {
 	return len(l.payments) + len(slices.DeleteFunc(slices.Clone(l.rows), func(row listRow) bool { return !row.isRemoved }))
@@ -195,7 +199,7 @@ func (s *Session) GetListView(key string) ListView {
 				view.LaterKeys[attempt.index] = last.key
 			case row.isRemoved && IsUnpaid(last.Row):
 				view.IsRemoved[attempt.index] = true
-			case row.isPayable():
+			case row.isPayable() && !list.isSale():
 				view.IsPayable[attempt.index] = true
 			}
 		}

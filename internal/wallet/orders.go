@@ -168,6 +168,12 @@ func (s *Session) payLocked(order Order) (client.Payment, error) {
 	if err := s.checkAmendment(order); err != nil {
 		return client.Payment{}, err
 	}
+	if retry, found := s.findSaleRetry(order); found {
+		if err := s.checkFork(ActionPay); err != nil {
+			return client.Payment{}, err
+		}
+		return retry, nil
+	}
 	if order.IsCarried {
 		return s.Client.SignCode(order.convert(), order.SaleID)
 	}
@@ -182,6 +188,26 @@ func (s *Session) payLocked(order Order) (client.Payment, error) {
 		}
 	}
 	return s.Client.Pay(order.convert())
+}
+
+// FindPayment returns the payment that Pay would return for a repeat of order, or the error of client.GetPayment.
+func (s *Session) FindPayment(order Order) (client.Payment, error) {
+	if retry, found := s.findSaleRetry(order); found {
+		return retry, nil
+	}
+	return s.Client.GetPayment(order.GetKey())
+}
+
+// findSaleRetry returns the payment with which version 0.3.0 or earlier retried the sale of order, if it may have paid.
+func (s *Session) findSaleRetry(order Order) (_ client.Payment, found bool) {
+	if order.SaleID == "" {
+		return client.Payment{}, false
+	}
+	for key := GetRetryKey(order.GetKey()); ; key = GetRetryKey(key) {
+		if retry, err := s.Client.GetPayment(key); err != nil || MayHavePaid(retry) {
+			return retry, err == nil && order.Matches(retry)
+		}
+	}
 }
 
 func (s *Session) paySaleDirectly(order Order) (client.Payment, error) {

@@ -129,7 +129,7 @@ func (s *Server) showReview(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	// Back after paying, and a request that is scanned again, both end here.
-	if payment, err := s.session.Client.GetPayment(order.GetKey()); err == nil {
+	if payment, err := s.session.FindPayment(order); err == nil {
 		request.Form.Del("draft") // Its error is from before the payment.
 		s.renderPayment(writer, request, payment, true)
 		return
