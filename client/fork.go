@@ -20,8 +20,10 @@ type forkRecord struct {
 	Headers  []connection.HeaderID `json:"headers"` // oldest first
 	Sent     provenEnd             `json:"sent"`
 	Received provenEnd             `json:"received"`
-	// Read is the end of the received history at the last complete reading. The next reading must pass through it.
+	// Read is the end of the received history at the last startSearch, or zero until the incoming payments are requested.
 	Read ledger.Checkpoint `json:"read,omitzero"`
+	// Searches holds the unfinished ones, oldest first.
+	Searches []*receivedSearch `json:"searches,omitempty"`
 	// Contradiction is empty until a fork is found.
 	Contradiction string `json:"contradiction,omitempty"`
 }
@@ -128,20 +130,9 @@ func (w *wallet) hasPaidSale(code *carriedCode) bool {
 		code.Recipient == AccountFromIndex(w.book.Number)
 }
 
-// hasUnreadSale reports whether a carried sale was paid after the last reading of the received history.
-func (w *wallet) hasUnreadSale() bool {
-	return slices.ContainsFunc(w.carrier.codes, func(code *carriedCode) bool {
-		return w.hasPaidSale(code) && code.ProofHeight > w.account.IncomingHeight
-	})
-}
-
-// holdReading ends a reading of the received history, which had end at height. Other payments may have taken the
-// positions of reverted sales, so only their entries show that those are missing.
-func (w *wallet) holdReading(end ledger.Checkpoint, height uint64) {
-	if w.fork.Read = end; end.Count < w.countKnownReceived(height) {
-		_ = w.stageFork(fmt.Sprintf("the incoming payments at height %d lack a paid sale", height)) // Recorded in w.failure.
-	}
-	w.stage(forkKey, encodeRecord(w.fork))
+// isUnreadSale reports whether code has paid a sale after the last reading of the received history.
+func (w *wallet) isUnreadSale(code *carriedCode) bool {
+	return w.hasPaidSale(code) && code.ProofHeight > w.account.IncomingHeight
 }
 
 // holdConfirmation is holdHistories for a verified confirmation.

@@ -122,7 +122,9 @@ func TestOfflineSellerWithAnotherPaymentReportsTheFork(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) { n.Require(checkRevertedSale(n, 1)) })
 }
 
-func TestReadingOfALongerHistoryReportsTheFork(t *testing.T) {
+// runWithRevertedIncoming calls test with a closed seller that has listed a payment of the first chain. The second chain
+// has paid it otherCount other ones.
+func runWithRevertedIncoming(t *testing.T, otherCount int, test func(n *testNetwork, seller *testPhone)) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		seller, buyer := n.connectPhone(1, lossless), n.connectPhone(0, lossless)
 		buyer.payAndConfirm("first", newOutput(1, 7))
@@ -130,16 +132,81 @@ func TestReadingOfALongerHistoryReportsTheFork(t *testing.T) {
 		n.WaitUntil("the payment is listed", settleTimeout, func() bool { return len(seller.ListIncoming()) == 1 })
 		n.Require(errors.Join(seller.Close(), buyer.Close()))
 		n.RollBackToGenesis()
-		n.connectPhone(2, lossless).pay("other", newOutput(1, 3), newOutput(1, 4))
 		time.Sleep(20 * slotLength)
+		n.connectPhone(2, lossless).payAndConfirm("other", slices.Repeat([]Output{newOutput(1, 3)}, otherCount)...)
+		test(n, seller)
+	})
+}
+
+func TestReadingOfALongerHistoryReportsTheFork(t *testing.T) {
+	runWithRevertedIncoming(t, 2, func(n *testNetwork, seller *testPhone) {
 		n.Require(seller.start().RequestIncoming())
 		n.WaitUntil("the seller reports the fork", settleTimeout, func() bool { return seller.GetHealth().IsForked })
 	})
 }
 
-// The wallet reads only the latest Config.HistoryLimit payments, and the sale could precede them.
-func TestKnownIssueForkBehindAFullHistoryIsMissed(t *testing.T) {
+func TestSaleBehindAFullHistoryReportsTheFork(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) { n.Require(checkRevertedSale(n, DefaultHistoryLimit+1)) })
+}
+
+func TestListedPaymentBehindAFullHistoryReportsTheFork(t *testing.T) {
+	for name, request := range map[string]func(*Client) error{"incoming": (*Client).RequestIncoming, "balance": (*Client).RequestBalance} {
+		t.Run(name, func(t *testing.T) {
+			runWithRevertedIncoming(t, 6*DefaultHistoryLimit, func(n *testNetwork, seller *testPhone) {
+				for range 20 { // No session is long enough for the whole search.
+					if seller.start().GetHealth().IsForked {
+						return
+					}
+					n.Require(request(seller.Client))
+					time.Sleep(8 * slotLength)
+				}
+				n.t.Error("the seller reports no fork, and lists a reverted payment")
+			})
+		})
+	}
+}
+
+func TestSearchBehindAFullHistoryEndsWithoutAFork(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-		knownissue.ExpectFailure(n.t, checkRevertedSale(n, DefaultHistoryLimit+1))
+		seller, buyer := n.connectPhone(1, lossless), n.connectPhone(0, lossless)
+		for _, key := range []string{"first", "second"} {
+			sale, err := seller.NewSale(7)
+			n.Require(err)
+			code, err := seller.CarryForSale(sale, buyer.signCode(sale.ID, newOutput(1, 7), sale.ID))
+			n.Require(err)
+			n.WaitUntil("the sale is paid", settleTimeout, func() bool { return seller.isCarriedConfirmed(code.ID) })
+			n.connectPhone(2, lossless).payAndConfirm(key, slices.Repeat([]Output{newOutput(1, 3)}, 6*DefaultHistoryLimit)...)
+			n.Require(seller.RequestIncoming())
+			n.WaitUntil("the reading ends", 20*slotLength, func() bool { return !seller.GetBalance().QueryPending })
+			countSearches := func(w *wallet) int { return len(w.fork.Searches) }
+			if count := readWallet(seller, countSearches); count != 1 {
+				n.t.Fatalf("%d searches outlast the reading, expected 1", count)
+			}
+			n.WaitUntil("the search ends", 30*slotLength, func() bool { return readWallet(seller, countSearches) == 0 })
+		}
+		time.Sleep(2 * slotLength)
+		n.Update(func() { n.Requests = nil })
+		time.Sleep(4 * slotLength)
+		n.Update(func() {
+			if len(n.Requests) > 0 {
+				n.t.Errorf("the idle seller sent %d requests", len(n.Requests))
+			}
+		})
+		if health := seller.GetHealth(); health.IsForked {
+			n.t.Errorf("health is %+v, expected no fork", health)
+		}
+	})
+}
+
+// A header cannot be linked to an earlier one, and a query that the user has not asked for would identify the phone.
+func TestKnownIssueForkIsMissedUntilTheBalanceIsRequested(t *testing.T) {
+	runWithRevertedIncoming(t, 1, func(n *testNetwork, seller *testPhone) {
+		seller.start()
+		time.Sleep(20 * slotLength)
+		var violation error
+		if !seller.GetHealth().IsForked {
+			violation = errors.New("the seller reports no fork, and lists a reverted payment")
+		}
+		knownissue.ExpectFailure(n.t, violation)
 	})
 }

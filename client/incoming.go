@@ -124,9 +124,6 @@ func (w *wallet) moveIncomingCursor(cursor pageCursor, maxHeight uint64) {
 		}
 		w.stageAccount()
 		w.stage(clockKey, encodeRecord(w.clock))
-		if w.holdReading(state.incomingEnd, state.incomingHeight); w.failure != nil {
-			return
-		}
 	}
 	for _, code := range w.carrier.codes {
 		w.dateCarried(code)
@@ -135,11 +132,10 @@ func (w *wallet) moveIncomingCursor(cursor pageCursor, maxHeight uint64) {
 
 // applyReceivedPage consumes a page that continues the cursor. Any other page is a repeat or a forgery, and is ignored.
 func (w *wallet) applyReceivedPage(packet uint64, page *ledger.Page) {
-	if cursor := w.queries.incomingCursor; cursor == nil || len(page.Received) == 0 || !page.Verify(cursor.end) {
+	if w.advanceSearches(page); w.failure != nil {
 		return
 	}
-	if !isConsistentWithPage(w.fork.Read, page) {
-		_ = w.stageFork("the incoming payments contradict those that were read earlier") // Recorded in w.failure.
+	if cursor := w.queries.incomingCursor; cursor == nil || len(page.Received) == 0 || !page.Verify(cursor.end) {
 		return
 	}
 	header, _ := w.link.GetLatestHeader()

@@ -113,7 +113,7 @@ func (w *wallet) requestQuery(includeIncoming bool) error {
 	}
 	// A pending request is not restarted, or frequent calls would keep it from completing.
 	w.queries.balanceFrom = cmp.Or(w.queries.balanceFrom, w.packets.last+1)
-	if includeIncoming || !w.config.Offline && w.hasUnreadSale() { // A balance alone can hide a fork that undid the sale.
+	if includeIncoming || !w.config.Offline && slices.ContainsFunc(w.carrier.codes, w.isUnreadSale) { // A balance alone can hide a fork that undid the sale.
 		w.queries.incomingFrom = cmp.Or(w.queries.incomingFrom, w.packets.last+1)
 	}
 	if includeIncoming && w.config.Offline {
@@ -146,7 +146,7 @@ func (w *wallet) planQuery() plannedQuery {
 }
 
 // findMostUrgentQuery considers every answer so far. mayServeOrders allows the queries for which orders wait, and
-// mayReadAhead those for unread entries for which none waits.
+// mayReadAhead those for unread entries for which none waits, and those of a receivedSearch.
 func (w *wallet) findMostUrgentQuery(mayServeOrders, mayReadAhead bool) plannedQuery {
 	switch state := &w.queries; {
 	case !w.book.Synchronized:
@@ -165,6 +165,8 @@ func (w *wallet) findMostUrgentQuery(mayServeOrders, mayReadAhead bool) plannedQ
 		return plannedQuery{query: w.newBalanceQuery()}
 	case mayReadAhead && len(w.book.Unread) > 0:
 		return plannedQuery{query: w.newQuery(ledger.QuerySent, w.book.Cursor)}
+	case mayReadAhead && w.findActiveSearch() != nil:
+		return plannedQuery{query: w.newQuery(ledger.QueryReceived, w.findActiveSearch().Cursor)}
 	}
 	return plannedQuery{}
 }
@@ -214,6 +216,8 @@ func (w *wallet) selectQuery() (planned plannedQuery, isUrgent bool) {
 func (w *wallet) countQuery(query *ledger.Query) {
 	switch scan := w.queries.scan; {
 	case query.End.Count == 0:
+	case query.Kind == ledger.QueryReceived:
+		w.countSearchRequest(query.End)
 	case scan != nil && query.End == scan.page.Start:
 		scan.countRequest()
 	case query.End == w.book.Cursor:
@@ -237,10 +241,15 @@ func (w *wallet) advanceQueries(packet uint64, statement *ledger.Statement, netw
 	if packet == 0 {
 		packet = math.MaxUint64 // The user has just had the code carried.
 	}
-	if packet >= state.balanceFrom {
+	startsReading := state.incomingFrom != 0 && packet >= state.incomingFrom && state.incomingCursor == nil
+	endsBalanceRequest := state.balanceFrom != 0 && packet >= state.balanceFrom
+	if endsBalanceRequest {
 		state.balanceFrom = 0
 	}
-	if state.incomingFrom != 0 && packet >= state.incomingFrom && state.incomingCursor == nil {
+	if startsReading || endsBalanceRequest && state.incomingFrom == 0 && w.fork.Read.Count > 0 && !w.config.Offline {
+		w.startSearch(statement)
+	}
+	if startsReading && w.failure == nil {
 		state.incomingEnd, state.incomingHeight, state.incomingTime = statement.Received, statement.Height, networkTime
 		w.moveIncomingCursor(pageCursor{end: statement.Received, packet: min(packet, w.packets.last)}, statement.Received.Height)
 	}

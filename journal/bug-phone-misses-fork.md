@@ -27,7 +27,12 @@ network has reached every held header. A seller that missed the heights kept a r
 leave room for every paid sale. The first balance after a carried sale includes such a reading, which takes two more slots
 (`TestOfflineSellerWithAnotherPaymentReportsTheFork`, `TestReadingOfALongerHistoryReportsTheFork`).
 
-**Left.** A reading ends after `HistoryLimit` payments, and a sale could precede those (`client.TestKnownIssueForkBehindAFullHistoryIsMissed`). Excluding that needs the whole history, or a proven lower bound of the sale's height. A header
-cannot be linked to an earlier one, and a carried code's proof does not show its block. Asking the entry for the held header would tell it when the phone paid.
+**A fork behind a full history.** A reading ends after `HistoryLimit` payments, and the reverted one could precede those. A stored search now continues each reading, in spare packets, until it has passed the end of the previous one and found
+the entry of every sale since. On one chain it ends at the oldest of those. It reports a fork only for verified pages: another hash at that end, or the start of the history without a sale. A balance check starts one too, once the wallet has read incoming payments.
+It replaces the count at the end of a reading (`TestSaleBehindAFullHistoryReportsTheFork`, `TestListedPaymentBehindAFullHistoryReportsTheFork`, `TestSearchBehindAFullHistoryEndsWithoutAFork`).
+
+**Left.** A phone that asks for nothing does not notice (`client.TestKnownIssueForkIsMissedUntilTheBalanceIsRequested`). It gets only the latest headers, which show no parent, so they are consistent with its held ones whether or not the chain has forked.
+To tell the two apart it must send something that names a held height or its account. The height tells the entry when the phone paid, and a query at the start of a session identifies the phone to an exit and an observer.
+So no fix keeps a phone's own traffic independent of its payments, unless headers are linked, which is another format.
 
 **Test.** `client.TestForkIsReportedAndNothingMoreIsConfirmed`, with six schedules. `TestUncertifiedHeaderIsNoFork` shows that an entry cannot fake one.

@@ -62,6 +62,7 @@ Each `bug-*.md` has the reasons. docs/performance.md has the alternating runs of
 - No alternative mixes: with 2 of 8 middles or exits cut off, the simulated p99 is 19.2 to 19.5 s, not 12 s. Droppers are not bypassed; with 4 + 4 and 5 + 5 of 12 + 12, 1 and 3 of 12 phones left an honest entry within an hour (before: none).
 - Pinned exits: after three unanswered packets, half of those without a probe carry no request. No more data. An entry with the keys of a third of the middles held the last of 12 phones for 76 to 140 slots (three runs), not 36.
 - Fork check: about 1 kB more in each commit of an answer. The first balance after a carried sale also reads the incoming payments. A forked wallet must be restored into a new store.
+- Fork search: a wallet that has read its incoming payments reads all later ones at each balance check, in spare packets: about 35 entries or 16 blocks in two slots. Exits see those queries.
 - New WebSocket connections wait while blocks and replies fill the uplink. Beyond a third of loss between two mixes, lost replies are repaired only after timeouts.
 - Repeated headers: one more after a lost one; under `poisson`, in about a third of the slots.
 - Outages: a delay starts one slot later after a reconnection. A list waits up to an hour of online time after each outage, and so does a payment in an app that needed over 30 s to connect, unless it is sent directly. One more commit per session, and one per packet with a new transaction.
