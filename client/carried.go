@@ -17,7 +17,7 @@ const maxOpenCarried = 256
 
 // Sale is a seller's request for one payment. The client does not store it.
 type Sale struct {
-	// ID is random. A code for the sale commits to it, and the ledger sees only DeriveSaleTag of it.
+	// ID is unique. A code for the sale commits to it, and the ledger sees only DeriveSaleTag of it.
 	ID        string  `json:"id"`
 	Recipient Account `json:"recipient"`
 	// Amount is 0 if the buyer chooses it.
@@ -85,7 +85,12 @@ func (c *Client) NewSale(amount uint64) (Sale, error) {
 	if !w.book.Synchronized {
 		return Sale{}, ErrNotSynchronized
 	}
-	return Sale{ID: orderbook.GenerateSaleID(w.key), Recipient: AccountFromIndex(w.book.Number), Amount: amount}, nil
+	header, _ := w.link.GetLatestHeader()
+	height := max(header.Height, w.account.Balance.Height)
+	for _, held := range w.fork.Headers {
+		height = max(height, held.Height)
+	}
+	return Sale{ID: orderbook.GenerateSaleID(w.key, height), Recipient: AccountFromIndex(w.book.Number), Amount: amount}, nil
 }
 
 // InspectCode returns what a payment or balance code claims, and changes nothing.

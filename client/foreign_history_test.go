@@ -248,7 +248,7 @@ func TestSaleThatAReplacedKeyMayHavePaidIsHeld(t *testing.T) {
 		phone.requestCancel("aa")
 		phone.payHeldAgain("bb")
 		time.Sleep(settleTimeout)
-		if phone.signCode("third", newOutput(1, 5), generateSaleID()) == "" || !phone.hasStatus("aa", StatusHeld) {
+		if phone.signCode("third", newOutput(1, 5), n.createSale().ID) == "" || !phone.hasStatus("aa", StatusHeld) {
 			n.t.Errorf("the payments are %+v, expected the first held and a code for the third", phone.ListPayments())
 		}
 	})
@@ -338,9 +338,9 @@ func (n *testNetwork) signSaleAsVersion3(saleID string) ledger.Transaction {
 	})
 }
 
-// generateSaleID returns the ID of a new sale of some seller.
+// generateSaleID returns the ID of a new sale of some seller that knows no block.
 func generateSaleID() string {
-	return orderbook.GenerateSaleID(make(ed25519.PrivateKey, ed25519.PrivateKeySize))
+	return orderbook.GenerateSaleID(make(ed25519.PrivateKey, ed25519.PrivateKeySize), 0)
 }
 
 // openUpgradedBackup starts a phone of account 0 on the store that version 0.3.0 has before its first payment.

@@ -39,12 +39,6 @@ func TestKnownIssueKeyPaysAnotherRecipientAfterAKeyReplacement(t *testing.T) {
 	})
 }
 
-func TestKnownIssueRequestThatVersion3PaidIsPaidAgainAfterAnEqualPurchase(t *testing.T) {
-	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-		knownissue.ExpectFailure(n.t, n.repeatSaleAfterAnEqualPurchase(generateSaleID()))
-	})
-}
-
 func TestKnownIssueResolvedListDoesNotWaitForOlderUnreadTransactions(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) { knownissue.ExpectFailure(n.t, n.resolveEditedListAmongUnread(0, 300)) })
 }

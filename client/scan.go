@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -15,9 +16,13 @@ const maxSettledEntries = 256
 // nothing more. packet is 0 if it came in a code. isNew is orderbook.Proof.IsNew.
 func (w *wallet) applySentPage(packet uint64, proven provenPage, isNew bool) (isComplete bool) {
 	end, page := proven.proof.Sent, proven.page
+	maxHeight := proven.header.proof.Header.Height
+	if proven.window != nil { // Only a statement proves end.Height.
+		maxHeight = cmp.Or(end.Height, maxHeight)
+	}
 	result := w.book.ApplyProof(orderbook.Proof{
 		Packet: packet, Time: w.config.Network.genesis.GetSlotStart(proven.header.proof.Header.Slot),
-		Page: page, End: end, Window: proven.window, IsPartial: proven.proof.RecentLeaf != 0, IsNew: isNew,
+		MaxHeight: maxHeight, Page: page, End: end, Window: proven.window, IsPartial: proven.proof.RecentLeaf != 0, IsNew: isNew,
 	})
 	w.stageAccount()
 	proven.page = result.Page

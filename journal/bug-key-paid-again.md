@@ -25,7 +25,7 @@ These were judged by reasoning, and not built.
 | Hold every key after a key replacement | No key could ever be paid without the user. So a key that is reused for another recipient is paid |
 
 [Order IDs](bug-copies-pay-twice.md) have since ended all but the last, and the collision of 24-bit tags. A sale is now held for the row of any entry that names no sale and is not proven to be
-of the wallet's key: always if 0.3.0 made the request, and otherwise until the user has once paid that row.
+of the wallet's key: unless the request is proven to be newer than that entry.
 
 A restored wallet could not sign a sale's payment again, since its nonce committed to the sale's ID. It thus took its account's first sales for a replaced key's payments, and held each new ID for those shops.
 A transaction whose order ID names the sale needs no such commitment, and now has none (`TestRestoredBuyerPaysANewKeyToItsShop`).
@@ -33,8 +33,10 @@ A transaction whose order ID names the sale needs no such commitment, and now ha
 **Still open.** That remains for sales that 0.3.0 paid (`TestKnownIssueRestoredBuyerOfVersion3HoldsANewKeyToItsShop`). A page omits half of each signature, and the nonce and the tag depend on 128 random bits that the wallet has lost, so such an
 entry is the same to it whichever key signed it. No certified state of format 3 says when a key was replaced, so a later format could not supply that either. Paying would repeat a replaced key's IDs.
 
-**Still open.** After that decision, a new request that 0.3.0 paid under a replaced key is paid again (`TestKnownIssueRequestThatVersion3PaidIsPaidAgainAfterAnEqualPurchase`). Its tag needs the
-old key, so it looks like any equal purchase, and holding it would hold that purchase every day for ever.
+**A request that 0.3.0 paid under a replaced key** was paid again, once the user had confirmed an equal purchase: that decision had marked the entry as another sale's, so that a daily purchase was not held for ever.
+The mark is gone. A sale's ID now holds the highest height that its seller knows, and the buyer stores a proven upper bound of each foreign entry's height. An entry up to the sale's height cannot have paid it, and any other holds it.
+So a new purchase is not even held once, unless its seller has not connected since the old key's last transaction. A seller gains nothing by a false height, since it can as well show a new request.
+Tests: `TestRequestThatVersion3PaidIsHeldAfterAnEqualPurchase`, `TestOnlyARequestFromBeforeTheReplacedKeysPaymentIsHeld`. The last sale of `TestSaleThatAReplacedKeyMayHavePaidIsHeld` now comes from a connected seller.
 
 **Still open.** `TestKnownIssueKeyPaysAnotherRecipientAfterAKeyReplacement` has no fix. A wallet with a new key has no secret of the old one, so a validator can compute whatever it can: a test
 for "this ID was used" would let validators test guesses of IDs. Without one, a used ID and a new one give the wallet the same input.

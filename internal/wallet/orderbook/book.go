@@ -62,6 +62,8 @@ type Account struct {
 	// ProvenCount is the greatest length of the sent history in any proof.
 	ProvenCount  uint64 `json:"proven_count,omitempty"`
 	NextSequence uint64 `json:"next_sequence,omitempty"`
+	// ProvenHeight is at least the height of each of the ProvenCount entries, or 0 if it is unknown.
+	ProvenHeight uint64 `json:"proven_height,omitempty"`
 	// NeedsCheck keeps orders with IsUntagged from being signed until a new proof has accounted for every entry.
 	NeedsCheck bool `json:"needs_check,omitempty"`
 	// FirstUnchecked exempts the orders with a lower Number from NeedsCheck, so later orders cannot starve them.
@@ -223,7 +225,6 @@ func (b *Book) ResolveHeld(order *Order, payAgain bool) {
 	b.resetLimit(order)
 	if len(order.Rows) == 1 {
 		b.compareOrder(order) // The user has decided on this very row.
-		b.markOtherSales(order)
 	}
 	b.holdExpired()
 }

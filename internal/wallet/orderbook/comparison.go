@@ -144,7 +144,7 @@ func (b *Book) computeForeignLimit(order *Order) uint64 {
 	}
 	isKeyChosen := !order.IsKeyNew && order.SaleID == ""
 	hasSaleOrderID, limit := deriveSaleOrderID(order.Key) != nil, uint64(math.MaxUint64)
-	isNewSale := hasSaleChecksum(order.SaleID) // A request of version 0.3.0 or earlier may be as old as any entry.
+	saleHeight := readSaleHeight(order.SaleID)
 	for _, entry := range b.Foreign {
 		if entry.Index < order.FirstCompared {
 			continue
@@ -152,7 +152,7 @@ func (b *Book) computeForeignLimit(order *Order) uint64 {
 		if len(entry.Parts) == 0 && (isKeyChosen || order.isNewList()) {
 			return 0
 		}
-		mayBeSale := order.SaleID != "" && (!entry.IsOtherSale || !isNewSale)
+		mayBeSale := order.SaleID != "" && (entry.MaxHeight == 0 || entry.MaxHeight > saleHeight)
 		for _, part := range entry.Parts {
 			if identity.hasKey(part) {
 				if identity.findPart(part) < 0 {
@@ -173,16 +173,6 @@ func (b *Book) computeForeignLimit(order *Order) uint64 {
 		}
 	}
 	return limit
-}
-
-// markOtherSales keeps the entries with the row of a resolved sale from holding later ones, since equal purchases recur.
-func (b *Book) markOtherSales(order *Order) {
-	hasRow := func(part ForeignPart) bool { return slices.Contains(part.Rows, order.ListOutputs(0, 1)[0]) }
-	for _, entry := range b.Foreign {
-		if order.SaleID != "" && !entry.IsOtherSale && slices.ContainsFunc(entry.Parts, hasRow) {
-			entry.IsOtherSale, b.changes.Foreign = true, append(b.changes.Foreign, entry)
-		}
-	}
 }
 
 // voidForeignParts skips sequence numbers if another copy may have signed further parts of a list, which could pay the

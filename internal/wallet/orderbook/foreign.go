@@ -26,8 +26,8 @@ type ForeignEntry struct {
 	Parts []ForeignPart `json:"parts,omitempty"`
 	// IsWithheld marks an entry without Parts that an exit of a later release may disclose.
 	IsWithheld bool `json:"withheld,omitempty"`
-	// IsOtherSale is set once the user has paid a sale although the entry has its row.
-	IsOtherSale bool `json:"other_sale,omitempty"`
+	// MaxHeight is at least the height of the entry's block, or 0 if it is unknown.
+	MaxHeight uint64 `json:"max_height,omitempty"`
 }
 
 // ForeignPart is a part of a ForeignEntry, or all rows of a transaction without tags.
@@ -153,7 +153,7 @@ func (b *Book) lowerKeyStart(index uint64, entry *ledger.SentEntry) {
 
 // addForeign records entry, unless it has no effect on any order.
 func (b *Book) addForeign(index uint64, entry *ledger.SentEntry) {
-	foreign := &ForeignEntry{Index: index, Sequence: entry.Sequence}
+	foreign := &ForeignEntry{Index: index, Sequence: entry.Sequence, MaxHeight: b.ProvenHeight}
 	if outcomes, verdict := entry.Match(entry.Transaction); verdict == ledger.VerdictSame {
 		contents, _ := entry.Transaction.Decode() // Match has decoded it.
 		isRefused := func(part ForeignPart) bool {

@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
+	"math/big"
 	"strings"
 
 	"github.com/bilvana/mixledger/internal/chain"
@@ -16,16 +17,19 @@ import (
 // An order whose key is a sale's ID takes its ledger.OrderID from that ID alone. The seller then recognises the payment,
 // and the ledger recognises the order under any key of the buyer. A sale's ID is
 //
-//	random (5 B) ‖ MAC of those (2 B) ‖ random (5 B) ‖ checksum (4 B)
+//	random (5 B) ‖ MAC of those (2 B) ‖ height (5 B) ‖ checksum (4 B)
 //
 // and its first 7 bytes are the order ID. The MAC tells every copy of the seller's wallet, and nobody else, that a
-// payment is for a sale. The checksum keeps other keys from passing for a sale's ID.
+// payment is for a sale. The height is that of a block from before the sale, so no transaction up to it has paid the
+// sale. The checksum keeps other keys from passing for a sale's ID.
 
 const (
 	// SaleKeyPrefix may precede a sale's ID in an order's key.
 	SaleKeyPrefix = "sale-"
 
-	saleMACOffset, saleChecksumOffset, saleIDSize = 5, 12, 16
+	saleMACOffset, saleHeightOffset, saleChecksumOffset, saleIDSize = 5, 7, 12, 16
+
+	maxSaleHeight = 1<<(8*(saleChecksumOffset-saleHeightOffset)) - 1
 )
 
 func appendSaleChecksum(prefix []byte) []byte {
@@ -39,10 +43,11 @@ func computeSaleMAC(sellerKey ed25519.PrivateKey, id []byte) []byte {
 	return hash.Sum(nil)[:len(ledger.OrderID{})-saleMACOffset]
 }
 
-// GenerateSaleID returns 32 hexadecimal digits.
-func GenerateSaleID(sellerKey ed25519.PrivateKey) string {
+// GenerateSaleID returns 32 hexadecimal digits. height is that of a certified block, or 0.
+func GenerateSaleID(sellerKey ed25519.PrivateKey, height uint64) string {
 	id := make([]byte, saleChecksumOffset)
-	_, _ = rand.Read(id) // Documented never to return an error.
+	_, _ = rand.Read(id[:saleMACOffset]) // Documented never to return an error.
+	new(big.Int).SetUint64(min(height, maxSaleHeight)).FillBytes(id[saleHeightOffset:])
 	copy(id[saleMACOffset:], computeSaleMAC(sellerKey, id))
 	return hex.EncodeToString(appendSaleChecksum(id))
 }
@@ -55,6 +60,15 @@ func IsSaleOf(sellerKey ed25519.PrivateKey, id ledger.OrderID) bool {
 func hasSaleChecksum(saleID string) bool {
 	id, err := hex.DecodeString(saleID)
 	return err == nil && len(id) == saleIDSize && bytes.Equal(id, appendSaleChecksum(id[:saleChecksumOffset]))
+}
+
+// readSaleHeight returns the height that GenerateSaleID got, or 0 if saleID is of version 0.3.0 or earlier.
+func readSaleHeight(saleID string) uint64 {
+	if !hasSaleChecksum(saleID) {
+		return 0
+	}
+	id, _ := hex.DecodeString(saleID) // hasSaleChecksum has decoded it.
+	return new(big.Int).SetBytes(id[saleHeightOffset:saleChecksumOffset]).Uint64()
 }
 
 // deriveSaleOrderID returns nil unless key is a result of GenerateSaleID, or SaleKeyPrefix and any sale's ID.

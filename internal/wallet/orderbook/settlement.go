@@ -18,6 +18,8 @@ type Proof struct {
 	// Packet is the one that the proof answers, or 0 if it came in a code.
 	Packet uint64
 	Time   time.Time
+	// MaxHeight is at least the height of each entry before End.
+	MaxHeight uint64
 	// Page ends at End.
 	Page ledger.Page
 	End  ledger.Checkpoint
@@ -82,7 +84,9 @@ func (b *Book) ApplyProof(proof Proof) Result {
 	} else if b.countUnexplained() <= 0 {
 		b.firstUnexplainedPacket = proof.Packet + outbox.ReplyLag
 	}
-	b.ProvenCount = max(b.ProvenCount, proof.End.Count)
+	if proof.End.Count >= b.ProvenCount {
+		b.ProvenCount, b.ProvenHeight = proof.End.Count, proof.MaxHeight
+	}
 	if proof.Window != nil {
 		b.NextSequence = max(b.NextSequence, proof.Window.End)
 	}
