@@ -104,8 +104,15 @@ func (w *wallet) checkOnline() bool {
 	return w.link.IsConnected() && (isProven || !packets.hasConnected)
 }
 
-// advanceOnlineTime runs for each packet that is built while the phone is connected.
-func (w *wallet) advanceOnlineTime(height uint64) {
+// takeScheduledGap runs once for each packet, and returns the time that the schedule has put since the previous one.
+func (w *wallet) takeScheduledGap() time.Duration {
+	previous := w.packets.scheduledTime
+	w.packets.scheduledTime = w.link.GetScheduledTime()
+	return w.packets.scheduledTime - previous
+}
+
+// advanceOnlineTime runs for each packet that is built while the phone is connected. gap is takeScheduledGap.
+func (w *wallet) advanceOnlineTime(height uint64, gap time.Duration) {
 	book, now, interval := w.book, readWallClock(w.config), w.config.Network.genesis.Parameters.BlockInterval
 	networkTime := clampTime(w.link.GetNetworkTime())
 	outage := max(w.measureOutage(), w.measureOutageAcrossOpen(), time.Duration(w.countMissedBlocks(height))*interval,
@@ -117,9 +124,11 @@ func (w *wallet) advanceOnlineTime(height uint64) {
 	w.account.OnlineAt, w.account.OnlineHeight, w.account.OnlineNetworkTime = now, height, networkTime
 	w.account.ConnectedAt, w.account.ClockLag = now, max(0, networkTime.Sub(now))
 	w.packets.connectedAt, w.packets.hasConnected = time.Now(), true
-	book.OnlineCount++
+	previousCount, elapsed := book.OnlineCount, w.account.OnlineRemainder+gap
+	book.OnlineCount, w.account.OnlineRemainder = previousCount+uint64(elapsed/interval), elapsed%interval
 	if wasInOutage {
-		w.account.Reading = readingState{}
+		// The gap was no online time. One slot makes each delay that had ended less than OnlineCount.
+		book.OnlineCount, w.account.OnlineRemainder, w.account.Reading = previousCount+1, 0, readingState{}
 	}
 	for _, order := range book.Orders {
 		if wasInOutage && w.mayBeUnsent(order) && order.LeavesAt < book.OnlineCount {

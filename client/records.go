@@ -48,6 +48,8 @@ type accountState struct {
 	Reading   readingState `json:"reading,omitzero"`
 	// OnlineAt is the wall clock at the latest packet of a connected phone. It is stored while an order has unsent rows.
 	OnlineAt time.Time `json:"online_at,omitzero"`
+	// OnlineRemainder is the online time that orderbook.Account.OnlineCount does not count yet, less than a slot.
+	OnlineRemainder time.Duration `json:"online_remainder_ns,omitempty"`
 	// OnlineHeight is the verified height at OnlineAt, or 0 if it is unknown.
 	OnlineHeight uint64 `json:"online_height,omitempty"`
 	// OnlineNetworkTime is the entry's clock at OnlineAt, or zero if it is unknown.

@@ -56,6 +56,8 @@ type packetState struct {
 	// builtAt is the wall clock at the previous packet, and acknowledgedCount the link's count then.
 	builtAt           time.Time
 	acknowledgedCount uint32
+	// scheduledTime is the link's at the previous packet.
+	scheduledTime time.Duration
 }
 
 // submitRequest calls submit once, with the request of the next payload packet or nil for cover. Every transaction
@@ -89,8 +91,8 @@ func (w *wallet) buildRequest() (request []byte) {
 	packet := w.packets.last
 	header, _ := w.link.GetLatestHeader()
 	w.clock.addAnchor(clockAnchor{header.Height, header.Slot})
-	if w.checkOnline() {
-		w.advanceOnlineTime(header.Height)
+	if gap := w.takeScheduledGap(); w.checkOnline() {
+		w.advanceOnlineTime(header.Height, gap)
 	} else {
 		w.noteLostLink()
 	}

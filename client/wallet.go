@@ -72,6 +72,7 @@ type link interface {
 	GetParameters() chain.Parameters
 	IsConnected() bool
 	GetAcknowledgedCount() uint32
+	GetScheduledTime() time.Duration
 	GetNetworkTime() time.Time
 	GetFirstSessionTime() time.Time
 }

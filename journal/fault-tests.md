@@ -361,7 +361,7 @@ All 18 scenarios ran under both schedules at f28d080, beside testers' networks, 
 | run | failure | cause |
 |---|---|---|
 | `disks`, `poisson` | The old disk could not be copied | [A bug of the benchmark](bug-pause-returns-early.md) |
-| `carried-churn`, `poisson` | Two payments stayed unsigned | One [bug](bug-outage-flags.md); the other is unexplained |
+| `carried-churn`, `poisson` | Two payments stayed unsigned | One [bug](bug-outage-flags.md); the other is [probably another](bug-delay-counts-packets.md) |
 | `layer-loss`, `slotted` | No onion in 48 slots | About 320 phones sent one packet up to 2 s late, at the same instant |
 | `every-action`, `poisson` | One report after 65.5 s | The worker restarted that phone 1.2 s late |
 | `slow-links-large-blocks`, both | Late reports; underfull blocks | The workers were 1.6 and 3.8 s behind |

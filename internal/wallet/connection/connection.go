@@ -39,6 +39,7 @@ type Connection struct {
 	// pendingResponseCount bounds the goroutines that process handshake responses.
 	pendingResponseCount atomic.Int32
 	acknowledgedCount    atomic.Uint32
+	scheduledTime        atomic.Int64
 
 	mutex  sync.Mutex
 	socket *transport // nil before start and after close

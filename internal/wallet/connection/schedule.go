@@ -51,6 +51,8 @@ type payloadPacket struct {
 	// slot is the boundary that the packet precedes. It is unused under the Poisson schedule.
 	slot               uint64
 	sendAt, boundaryAt time.Time
+	// gap is the scheduled time since the previous packet.
+	gap time.Duration
 	// slew moves schedule.nominalAt towards sendAt.
 	slew     time.Duration
 	hasProbe bool
@@ -91,8 +93,9 @@ func (c *Connection) planPayload(now time.Time) *payloadPacket {
 	state := &c.schedule
 	if state.next == nil {
 		state.next = &payloadPacket{buildLead: c.drawBuildLead(), hasProbe: c.takeProbeTurn(now)}
-		if !c.isSlotted() {
-			state.next.sendAt = now.Add(c.random.DrawExponential(c.genesis.Parameters.BlockInterval))
+		if state.next.gap = c.genesis.Parameters.BlockInterval; !c.isSlotted() {
+			state.next.gap = c.random.DrawExponential(c.genesis.Parameters.BlockInterval)
+			state.next.sendAt = now.Add(state.next.gap)
 		}
 	}
 	if !state.next.isPreparing && c.isSlotted() {
@@ -126,6 +129,7 @@ func (c *Connection) beginPreparation(now time.Time) *payloadPacket {
 	}
 	// A late timer postpones the packet, real or cover, so that the wallet keeps most of its time.
 	packet.sendAt, packet.isPreparing = gridtimer.Latest(packet.sendAt, now.Add(c.config.PrepareTime*3/4)), true
+	c.scheduledTime.Add(int64(packet.gap))
 	if packet.preparedAt = now; packet.isCheck {
 		return nil
 	}

@@ -136,3 +136,7 @@ func (c *Connection) GetParameters() chain.Parameters {
 
 // GetAcknowledgedCount returns the number of onions that entries have acknowledged.
 func (c *Connection) GetAcknowledgedCount() uint32 { return c.acknowledgedCount.Load() }
+
+// GetScheduledTime returns the sum of the scheduled gaps before the payload packets so far, including the one that the
+// wallet is building and those for which it was not asked. Time without a session adds at most one gap.
+func (c *Connection) GetScheduledTime() time.Duration { return time.Duration(c.scheduledTime.Load()) }

@@ -84,7 +84,7 @@ type Account struct {
 	ReplacedEnd uint64 `json:"replaced_end,omitempty"`
 	// RerunHeight is the first block whose entries an order with MayBeRerun waits for. The caller advances it.
 	RerunHeight uint64 `json:"rerun_height,omitempty"`
-	// OnlineCount is the clock of Order.LeavesAt, in packets. The caller advances it.
+	// OnlineCount is the clock of Order.LeavesAt, in slots of online time. The caller advances it.
 	OnlineCount uint64 `json:"online_count,omitempty"`
 }
 
