@@ -16,10 +16,15 @@ sales can share, so a buyer could have made one payment confirm both. The tag of
 **Cost.** Up to five signature checks for a submission that has not executed. Whoever holds an executed code can count the account's
 transactions for 16 of its blocks, even after a key replacement.
 
-**Still open.** A code that no key of the account has signed gets no outcome (`TestKnownIssueCodeOfAnotherKeyGetsNoOutcome`). Anybody can make one, for any account and sequence number, so a
-proof that its number is closed would let anybody count any account's payments. An answer without a proof would let an exit make a seller refuse a valid code.
+**Still open.** A code that no key of the account has signed gets no outcome (`TestKnownIssueCodeOfAnotherKeyGetsNoOutcome`). No fix keeps the other promises:
+
+1. Anybody can make such a code, for any account and sequence number. A code of a replaced key that never executed is the same to an exit, since the ledger keeps no old key.
+2. An outcome needs a proof, or a faulty exit could make a seller refuse a code that then pays.
+3. The proof must show that the sequence number is closed, or that the signature is not the account's. The first lets anybody count any account's payments, by asking for each number. The second
+   opens the account's leaf, whose public half holds that count, and proves nothing about a code that executed under an earlier key.
 
 **Tests.** `state.TestOnlyAnExecutedTransactionOfAReplacedKeyIsAnswered`, `client.TestInvalidCodeDoesNotBlockTheOldOutcomeOfALaterOne`.
 
-**Open.** `TestKnownIssueOldCodeOfAReplacedKeyGetsNoAnswer`. The state could keep each account's sent checkpoint at its key replacement, and the exit could search from there. That was designed and not built:
-every answer has the account's present count, so a carrier could then follow the account for ever, and a new key is the only way to end that.
+**Open.** `TestKnownIssueOldCodeOfAReplacedKeyGetsNoAnswer`. A header commits to an old entry only through its account's leaf, so every verifiable answer has the account's present count. An exit cannot tell the seller from
+anybody else who has the code. If it answered without a bound, that holder could follow the account for ever, and a new key is the only way to end that. So some bound must exist, and this case is the one beyond it.
+The payment still arrives under its sale's order ID, and only that sale can accept it.

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 
@@ -312,6 +313,7 @@ func (w *walk) computeEntrySize(blockSegment *segment, index int) int {
 // hashes entries into Page.Start until the remainder fits. It returns nil if no entry remains.
 func (w *walk) buildPage() *ledger.Page {
 	var page *ledger.Page
+	var firstHeight uint64
 	for _, blockSegment := range slices.Backward(w.segments) {
 		if page == nil && blockSegment.start.HasAccumulator {
 			page = &ledger.Page{Start: blockSegment.start.Checkpoint}
@@ -322,6 +324,7 @@ func (w *walk) buildPage() *ledger.Page {
 			switch isSent := len(blockSegment.sent) > 0; {
 			case page == nil:
 			case fits && isSent:
+				firstHeight = cmp.Or(firstHeight, blockSegment.height)
 				page.Sent = append(page.Sent, w.restrictEntry(blockSegment.sent[index]))
 			case fits:
 				page.Received = append(page.Received, blockSegment.received[index])
@@ -335,5 +338,16 @@ func (w *walk) buildPage() *ledger.Page {
 	if page == nil || len(page.Sent)+len(page.Received) == 0 {
 		return nil
 	}
+	if w.mayEndBeforeRangeLimit(page) {
+		page.Start.AppendSent(&page.Sent[0], firstHeight)
+		page.Sent = page.Sent[1:]
+	}
 	return page
+}
+
+// mayEndBeforeRangeLimit reports whether the entry before a submission's page may be the one that limits its range.
+// limitRange would refuse that entry at the next cursor, so the page must leave its own oldest entry to the next one.
+func (w *walk) mayEndBeforeRangeLimit(page *ledger.Page) bool {
+	start := page.Start.Count
+	return w.submission != nil && len(page.Sent) > 1 && (start == w.firstIndex+1 || start == w.position.Count && start > w.firstIndex)
 }

@@ -60,6 +60,36 @@ func TestOnlyAnExecutedTransactionOfAReplacedKeyIsAnswered(t *testing.T) {
 	}
 }
 
+// The account has skipped the sequence number that is ledger.WindowSize below the code's.
+func TestPagesOfAnExpiredCodeReachTheEntryThatProvesIt(t *testing.T) {
+	const sequence = 100
+	for _, entriesPerBlock := range []uint64{1, 5} {
+		f := newFixture(t, 2, 10)
+		signCancel := func(sequence uint64) ledger.Transaction {
+			return f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindCancel, Packed: true, Sequence: sequence})
+		}
+		f.commitBlock(signCancel(0), signCancel(1))
+		for count := range uint64(40) {
+			var later []ledger.Transaction
+			for index := range entriesPerBlock {
+				later = append(later, signCancel(sequence+ledger.WindowSize+count*entriesPerBlock+index))
+			}
+			f.commitBlock(later...)
+			submission := newSubmission(signCancel(sequence))
+			for submission.End = f.fetchConfirmation(submission).Page.Start; submission.End.Count > 1; {
+				confirmation := f.fetchConfirmation(submission)
+				if confirmation == nil || !confirmation.Page.Verify(submission.End) {
+					t.Fatalf("after %d blocks of %d entries, the cursor %d gets no valid page", count+1, entriesPerBlock, submission.End.Count)
+				}
+				submission.End = confirmation.Page.Start
+			}
+			if submission.End.Count != 1 {
+				t.Fatalf("the pages start at entry %d, expected 1", submission.End.Count)
+			}
+		}
+	}
+}
+
 func TestKnownIssueOldCodeOfAReplacedKeyGetsNoAnswer(t *testing.T) {
 	f := newFixture(t, 2, 10)
 	executed := f.signPayment(0, ledger.Output{Recipient: 1, Amount: 1})
