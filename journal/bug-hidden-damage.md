@@ -11,3 +11,7 @@
 | One liar's manifest could take 772 MiB | The bound was that of any valid block | 64 MiB for a manifest that no correct member vouches for | `TestManifestWithAnOversizedBlockIsNotDownloaded` |
 
 **Cost.** After the loss of half the members, a new one cannot adopt a segment with a block above 64 MiB. The survivors still read it.
+
+**Small files were never repaired** (found by a language-model tester). Damage to the older `witnesses` file or to `transitions.log` kept `storage verify` failing, since a running
+validator neither reads nor, as a rule, writes them. It now verifies them and `evidence.log` each minute, and rewrites a damaged one from memory. **Cost:** four small reads a minute.
+`TestRunningValidatorRepairsItsSmallFiles`.

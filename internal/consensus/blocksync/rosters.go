@@ -41,6 +41,9 @@ func OpenRosterHistory(fs vfs.FS, genesis *chain.Roster) (*RosterHistory, error)
 // Close releases the file.
 func (h *RosterHistory) Close() error { return h.log.Close() }
 
+// Scrub rewrites the file if it is damaged, and reports whether it was.
+func (h *RosterHistory) Scrub() (wasDamaged bool, err error) { return h.log.Scrub() }
+
 // ReadTransition returns the encoded chain.Transition that leaves roster epoch, or an error that matches
 // store.ErrNotFound. It alone is safe for concurrent use. The caller must not modify the result.
 func (h *RosterHistory) ReadTransition(epoch uint64) ([]byte, error) {

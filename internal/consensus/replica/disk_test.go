@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
+	"github.com/bilvana/mixledger/internal/storage/store"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
@@ -193,4 +195,24 @@ func TestIntactBlockAfterACorruptOneResumesTheChain(t *testing.T) {
 		n.answerProbesAs(3)
 		n.runToHeight(4, 3*slotLength)
 	})
+}
+
+func TestRunningValidatorRepairsItsSmallFiles(t *testing.T) {
+	n := startNetwork(t, 4)
+	n.changeRoster(chain.RosterChange{Parameters: &n.genesis.Parameters})
+	node := n.nodes[0]
+	node.stop()
+	witnesses, err := store.OpenStateFile(node.fs, "witnesses")
+	n.requireNoError(err)
+	n.requireNoError(errors.Join(witnesses.Save([]byte{0}), witnesses.Save([]byte{0}), witnesses.Close()))
+	node.start()
+	for _, name := range []string{"witnesses.0", "witnesses.1", "transitions.log"} {
+		node.fs.FlipBit(name, 0)
+		n.runFor(snapshotScrubInterval + time.Second)
+		n.requireNoError(store.VerifyFiles(node.fs, func(string) {}))
+	}
+	n.changeRoster(chain.RosterChange{Parameters: &n.genesis.Parameters})
+	if node.restartWith(node.fs.Clone()); len(listTransitions(node)) != 2 {
+		t.Fatalf("%d transitions are stored after the repair, expected 2", len(listTransitions(node)))
+	}
 }

@@ -40,6 +40,7 @@ type Replica struct {
 	storedBlock *blocksync.Block
 	// nextSuccessorPoll is when to ask the members of a later roster for their Status.
 	nextSuccessorPoll time.Time
+	nextFileScrub     time.Time
 }
 
 // components are the parts that outlive a height.
@@ -73,6 +74,7 @@ func (r *Replica) listTasks() []task {
 		{r.downloadBlocks, roundChanges | suspectsChanged | messageReceived | certificateAdded | proposalProgressed | blockAdded | downloadConsumed},
 		{r.server.Poll, requestQueued},
 		{r.store.scrubSnapshot, roundEntered | snapshotWritten},
+		{r.scrubSmallFiles, roundEntered},
 		{r.guard.saveWitnesses, messageReceived | certificateAdded | roundEntered},
 	}
 }
@@ -285,6 +287,23 @@ func (r *Replica) updateGuard() {
 	r.guard.sendProbe()
 	r.guard.repeatForkEvidence()
 	r.guard.announceVoting(r.current.round.position, r.store.snapshots.GetOffer())
+}
+
+// scrubSmallFiles repairs from memory the files that are otherwise read only at a start, and rarely written.
+func (r *Replica) scrubSmallFiles() {
+	if !r.clock.hasReached(r.nextFileScrub) {
+		return
+	}
+	r.nextFileScrub = r.clock.now.Add(snapshotScrubInterval)
+	r.clock.wakeAt(r.nextFileScrub)
+	for _, scrub := range [...]func() (bool, error){r.store.rosters.Scrub, r.actions.evidence.Scrub, r.guard.witnesses.Scrub} {
+		if wasDamaged, err := scrub(); r.recordError(err) {
+			return
+		} else if wasDamaged {
+			r.countSlowPath("file repaired")
+			r.logger.Warn("rewrote a damaged file of transitions, evidence or witnesses")
+		}
+	}
 }
 
 // commitDecidedBlock is line 49 of the algorithm.

@@ -54,6 +54,12 @@ func OpenWitnessFile(fs vfs.FS, s *Signer) (*WitnessFile, error) {
 // Close releases the files.
 func (f *WitnessFile) Close() error { return f.file.Close() }
 
+// Scrub repairs the files if they are damaged, and reports whether they were. A chain whose heights close in time never saves them.
+func (f *WitnessFile) Scrub() (wasDamaged bool, err error) {
+	saved, _ := f.file.Load() // An empty value holds no witness.
+	return f.file.Scrub(saved)
+}
+
 // Restore gives the signer the saved witnesses if they are of the height after its tip. A damaged file holds none.
 func (f *WitnessFile) Restore() {
 	data, loadErr := f.file.Load()

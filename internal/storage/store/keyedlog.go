@@ -17,6 +17,7 @@ import (
 // memory, so the caller bounds their number. It is safe for concurrent use, and
 // reads never wait for an fsync.
 type KeyedLog struct {
+	fs           vfs.FS
 	name         string
 	corruptCount int
 
@@ -32,32 +33,54 @@ type KeyedLog struct {
 // OpenKeyedLog opens or creates the file name in fs. It drops a torn tail and
 // corrupt entries, and keeps every intact entry.
 func OpenKeyedLog(fs vfs.FS, name string) (*KeyedLog, error) {
-	log := &KeyedLog{name: name, values: make(map[uint64][][]byte)}
-	if err := log.recoverEntries(fs); err != nil {
+	log := &KeyedLog{fs: fs, name: name, values: make(map[uint64][][]byte)}
+	if err := log.recoverEntries(); err != nil {
 		return nil, fmt.Errorf("open %s: %w", name, err)
 	}
 	return log, nil
 }
 
-func (l *KeyedLog) recoverEntries(fs vfs.FS) error {
-	data, err := readReadablePages(fs, l.name)
+func (l *KeyedLog) recoverEntries() error {
+	data, err := readReadablePages(l.fs, l.name)
 	if err != nil && !errors.Is(err, iofs.ErrNotExist) {
 		return err
 	}
 	if err := l.decodeEntries(data); err != nil {
 		return err
 	}
+	// The atomic rewrite drops damage and makes entries that a killed process left unsynced durable.
+	return l.rewriteFile()
+}
+
+// rewriteFile atomically replaces the file by the cached values, and opens it.
+func (l *KeyedLog) rewriteFile() error {
 	var compacted []byte
 	for _, key := range l.ListKeys() {
 		compacted = append(compacted, encodeFrame(kindKeyed, key, slices.Concat(l.values[key]...))...)
 	}
-	// The atomic rewrite drops damage and makes entries that a killed process left unsynced durable.
-	if err := vfs.WriteFileAtomic(fs, l.name, compacted); err != nil {
+	if err := vfs.WriteFileAtomic(l.fs, l.name, compacted); err != nil {
 		return err
 	}
-	l.end = int64(len(compacted))
-	l.file, err = fs.OpenReadWrite(l.name)
+	file, err := l.fs.OpenReadWrite(l.name)
+	if err == nil {
+		l.file, l.end = file, int64(len(compacted))
+	}
 	return err
+}
+
+// Scrub rewrites the file from memory if it is damaged or unreadable, and reports whether it was.
+func (l *KeyedLog) Scrub() (wasDamaged bool, err error) {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	if err := verifyKeyedEntries(l.fs, l.name); l.writeErr != nil || err == nil || l.end == 0 && errors.Is(err, errEmptyFile) {
+		return false, l.writeErr
+	}
+	damaged := l.file
+	if err := l.rewriteFile(); err != nil {
+		l.writeErr = fmt.Errorf("rewrite %s: %w", l.name, err)
+		return true, l.writeErr
+	}
+	return true, damaged.Close()
 }
 
 // readReadablePages returns the contents of the file name, with zeros for each page on an unreadable sector.

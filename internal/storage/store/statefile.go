@@ -18,6 +18,7 @@ import (
 // the previous value intact, and each file holds two copies in separate pages,
 // so damage to one copy is not mistaken for a torn save.
 type StateFile struct {
+	fs       vfs.FS
 	name     string
 	files    [2]vfs.File
 	sequence uint64
@@ -31,7 +32,7 @@ const pageSize = 4096
 // OpenStateFile opens or creates the files name.0 and name.1 in fs. A missing
 // or corrupt value is reported by Load, not here.
 func OpenStateFile(fs vfs.FS, name string) (*StateFile, error) {
-	state := &StateFile{name: name, loadErr: ErrNotFound}
+	state := &StateFile{fs: fs, name: name, loadErr: ErrNotFound}
 	if err := state.recoverValue(fs); err != nil {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", name, err), state.Close())
 	}
@@ -142,6 +143,16 @@ func (s *StateFile) Save(value []byte) error {
 	s.sequence++
 	s.value, s.loadErr = append([]byte(nil), value...), nil
 	return nil
+}
+
+// Scrub saves value to both files if either is damaged or unreadable, and reports whether one was.
+func (s *StateFile) Scrub(value []byte) (wasDamaged bool, err error) {
+	for index := range s.files {
+		if err := verifyStateCopies(s.fs, fmt.Sprintf("%s.%d", s.name, index)); err != nil && !errors.Is(err, errEmptyFile) {
+			return true, errors.Join(s.Save(value), s.Save(value))
+		}
+	}
+	return false, nil
 }
 
 func (s *StateFile) writeCopies(sequence uint64, value []byte) error {
