@@ -98,18 +98,12 @@ func TestCodeOfVersion3DoesNotPayASaleAfterAnUpgradedCopy(t *testing.T) {
 	})
 }
 
-// The control has few enough transactions for the restored wallet to read them before it releases the order. With
-// more, only an order with a chosen key waits, for 256 of them.
+// The control has few enough transactions for the restored wallet to read them before it holds the order.
 func TestResolvingWithALongUnreadHistoryStopsAnotherCopysList(t *testing.T) {
-	for name, test := range map[string]struct {
-		batchCount  int
-		isKeyNew    bool
-		readingTime time.Duration
-	}{"control": {1, false, 0}, "unread": {11, true, 0}, "partly read": {11, false, 256 / 7 * 2 * slotLength}} {
-		batchCount := test.batchCount
+	for name, batchCount := range map[string]int{"control": 1, "unread": 11} {
 		t.Run(name, func(t *testing.T) {
 			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-				original, list := n.connectPhone(0, lossless), append(buildList(240, 1), buildList(110, 2)...)
+				original, list := n.connectPhone(0, lossless), append(buildList(240, 1), buildList(230, 2)[120:]...)
 				const batchSize = 32
 				for batch := range batchCount {
 					for index := range batchSize {
@@ -132,11 +126,11 @@ func TestResolvingWithALongUnreadHistoryStopsAnotherCopysList(t *testing.T) {
 				n.Update(func() { n.Validators[0].IsCensoring = false })
 
 				restored := n.restoreFromPhrase(0)
-				_, err = restored.Pay(Order{Key: "week", Outputs: list[330:], HasRandomKey: true, IsKeyNew: test.isKeyNew})
+				_, err = restored.Pay(Order{Key: "week", Outputs: list[330:], HasRandomKey: true})
 				n.Require(err)
 				restored.payHeldAgain("week")
-				restored.waitForStatus("week", StatusConfirmed, test.readingTime+recoveryTimeout)
-				lastRow := ledger.Output{Recipient: 119, Amount: 2}
+				restored.readHistory().waitForStatus("week", StatusConfirmed, recoveryTimeout)
+				lastRow := ledger.Output{Recipient: 239, Amount: 2}
 				if count := n.countCredits()[lastRow]; count != 1 {
 					n.t.Fatalf("the last row is paid %d times before the original reconnects, expected 1", count)
 				}
@@ -441,23 +435,78 @@ func TestResolvedListPaysTheRowsOfTheWeekBefore(t *testing.T) {
 	})
 }
 
-// resolveEditedListAmongUnread has a wallet pay a list between that many cancellations, and a restored one resolve it at
-// once, with an added row. It returns an error if a row is paid again.
-func (n *testNetwork) resolveEditedListAmongUnread(earlierCount, laterCount uint64) error {
-	n.executeCancels(0, 0, earlierCount)
-	lost := n.restoreFromPhrase(0)
-	_, err := lost.Pay(Order{Key: "week", Outputs: buildList(2, 5), IsKeyNew: true})
-	n.Require(err)
-	lost.waitForStatus("week", StatusConfirmed, recoveryTimeout)
-	n.Require(lost.Close())
-	n.executeCancels(0, earlierCount+1, laterCount)
-	phone := n.restoreFromPhrase(0)
-	phone.pay("week", buildList(3, 5)...)
-	phone.payHeldAgain("week")
-	phone.waitForStatus("week", StatusConfirmed, time.Hour)
-	return n.checkSpent(15, 25)
+// The wallet holds the list at once, because over 256 transactions are unread. The oldest of them has its key.
+func TestResolvedListWaitsForEveryUnreadTransaction(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		lost := n.connectPhone(0, lossless)
+		lost.payAndConfirm("week", buildList(2, 5)...)
+		n.Require(lost.Close())
+		n.executeCancels(0, 1, 280)
+		phone := n.restoreFromPhrase(0)
+		phone.pay("week", buildList(3, 5)...)
+		n.dropPageAnswers()
+		phone.payHeldAgain("week")
+		phone.waitForStatus("week", StatusHeld, 2*recoveryTimeout)
+		n.Update(func() { n.RewriteAnswer = nil })
+		phone.payHeldAgain("week")
+		phone.waitForStatus("week", StatusConfirmed, time.Hour)
+		n.ExpectSpent(0, 15)
+	})
 }
 
-func TestResolvedListWaitsForTheLatestUnreadTransactions(t *testing.T) {
-	runNetwork(t, 1, useShortDelays, func(n *testNetwork) { n.Require(n.resolveEditedListAmongUnread(260, 30)) })
+func TestResolvedListSkipsAnAccountThatItsKeyPaidAnotherAmount(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		lost := n.connectPhone(0, lossless)
+		lost.payAndConfirm("week", newOutput(10, 57), newOutput(11, 1))
+		n.Require(lost.Close())
+		n.restoreFromPhrase(0).payListAndResolve([]Output{newOutput(10, 75), newOutput(11, 1), newOutput(12, 2)})
+		n.ExpectSpent(0, 60)
+	})
+}
+
+// payListUnderANewKey pays outputs as the page does, and resolves them.
+func (p *testPhone) payListUnderANewKey(key string, outputs []Output) {
+	_, err := p.Pay(Order{Key: key, Outputs: outputs, HasRandomKey: true, IsKeyNew: true, IsRepeat: true})
+	p.n.Require(err)
+	p.payHeldAgain(key)
+	p.waitForStatus(key, StatusConfirmed, recoveryTimeout)
+}
+
+// The lost phone has paid one week and begun the second. No tag relates its parts to the new phone's lists.
+func TestResolvedListContinuesAnInterruptedOneOfAnyKey(t *testing.T) {
+	for _, isKeyReplaced := range []bool{false, true} {
+		t.Run(fmt.Sprint("key replaced ", isKeyReplaced), func(t *testing.T) {
+			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+				lost, rows := n.connectPhone(0, lossless), buildList(200, 5)
+				lost.payAndConfirm("week before", rows...)
+				lost.payFirstPartAndClose(rows)
+				var phone *testPhone
+				if isKeyReplaced {
+					phone = n.replaceKey()
+					phone.payListAndResolve(rows)
+					phone.restoreOnline(new(MemoryStore)).payListAndResolve(rows)
+				} else {
+					phone = n.restoreFromPhrase(0)
+					phone.payListUnderANewKey("random-1", rows)
+				}
+				n.ExpectSpent(0, 2*200*5)
+				phone.start().payListUnderANewKey("random-2", rows)
+				n.ExpectSpent(0, 3*200*5)
+			})
+		})
+	}
+}
+
+func TestResolvedListOfTheNextWeekIsPaidWhole(t *testing.T) {
+	for _, rowCount := range []int{150, 151, 245} {
+		t.Run(fmt.Sprint(rowCount), func(t *testing.T) {
+			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+				lost := n.connectPhone(0, lossless)
+				lost.payAndConfirm("week before", buildList(150, 5)...)
+				n.Require(lost.Close())
+				n.restoreFromPhrase(0).payListUnderANewKey("random", buildList(rowCount, 5))
+				n.ExpectSpent(0, uint64(150+rowCount)*5)
+			})
+		})
+	}
 }

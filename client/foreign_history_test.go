@@ -123,7 +123,7 @@ func TestSignedPartsOfAnotherCopyDoNotPayRowsThatTheUserResolved(t *testing.T) {
 	for _, isOriginalFirst := range []bool{false, true} {
 		t.Run(fmt.Sprint("original first ", isOriginalFirst), func(t *testing.T) {
 			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-				original, list := n.connectPhone(0, lossless), slices.Concat(buildList(240, 1), buildList(110, 2))
+				original, list := n.connectPhone(0, lossless), slices.Concat(buildList(240, 1), buildList(230, 2)[120:])
 				_, err := original.Pay(Order{Key: "week", Outputs: list, HasRandomKey: true})
 				n.Require(err)
 				n.WaitUntil("the list has started", recoveryTimeout, func() bool { return len(n.ListExecuted(0)) > 0 })
@@ -144,7 +144,7 @@ func TestSignedPartsOfAnotherCopyDoNotPayRowsThatTheUserResolved(t *testing.T) {
 				time.Sleep(settleTimeout)
 				original.start()
 				time.Sleep(recoveryTimeout)
-				if count := n.countCredits()[ledger.Output{Recipient: 119, Amount: 2}]; count != 1 {
+				if count := n.countCredits()[ledger.Output{Recipient: 239, Amount: 2}]; count != 1 {
 					n.t.Errorf("the last row is paid %d times, expected 1", count)
 				}
 			})

@@ -39,8 +39,13 @@ func TestKnownIssueKeyPaysAnotherRecipientAfterAKeyReplacement(t *testing.T) {
 	})
 }
 
-func TestKnownIssueResolvedListDoesNotWaitForOlderUnreadTransactions(t *testing.T) {
-	runNetwork(t, 1, useShortDelays, func(n *testNetwork) { knownissue.ExpectFailure(n.t, n.resolveEditedListAmongUnread(0, 300)) })
+func TestKnownIssueEditedListDoesNotContinueAnInterruptedOneOfAnotherKey(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		rows := buildList(200, 5)
+		n.connectPhone(0, lossless).payFirstPartAndClose(rows)
+		n.restoreFromPhrase(0).payListUnderANewKey("random", rows[1:])
+		knownissue.ExpectFailure(n.t, n.checkSpent(200*5, uint64(len(n.ListExecuted(0)[0].Outputs)+199)*5))
+	})
 }
 
 func TestKnownIssueRestoredBuyerOfVersion3HoldsANewKeyToItsShop(t *testing.T) {

@@ -180,7 +180,7 @@ func (c *Client) SendDirectly(key string) (Payment, error) {
 // ResolveHeld ends StatusHeld, once the user has checked the balance or asked the recipients. With payAgain
 // the held rows are queued, or signed if the order came from SignCode, and otherwise they become StatusDismissed.
 // Rows that another copy is proven to have executed under the same key get that outcome, and are not paid again, also
-// if the other rows differ. Any other row that it has paid since the first use of the key is dismissed.
+// if the other rows differ. Any other row whose account it has paid since the list began is dismissed.
 // It returns ErrPartlyHeld while other rows await an outcome, because those may yet be held too.
 func (c *Client) ResolveHeld(key string, payAgain bool) (Payment, error) {
 	book := c.wallet.book

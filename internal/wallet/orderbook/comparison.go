@@ -28,6 +28,9 @@ func (o *Order) needsComparison() bool {
 // isNewList reports whether the order must not pay an account that another copy has paid.
 func (o *Order) isNewList() bool { return o.NeedsStart && !o.IsRepeat }
 
+// isResolvedList reports whether the user has released rows of which other copies may have paid only some.
+func (o *Order) isResolvedList() bool { return o.IsResolved && len(o.Rows) > 1 && len(o.PayoutID) == 0 }
+
 func (b *Book) requireComparison(order *Order) {
 	if order.needsComparison() && b.ForeignEnd > 0 {
 		b.MarkChanged(order)
@@ -67,9 +70,8 @@ func (b *Book) countAwaited(order *Order) uint64 {
 		}
 		return min(b.CountUnread(0, order.ComparisonEnd), maxAwaitedEntries)
 	}
-	if areRecentNext && order.IsResolved && !order.IsKeyNew && len(order.PayoutID) == 0 {
-		// It is not held again, so it waits for as many entries as any order does, which may have paid its rows.
-		return b.CountUnread(order.ComparisonEnd-min(order.ComparisonEnd, maxAwaitedEntries), order.ComparisonEnd)
+	if order.isResolvedList() && order.IsKeyNew { // Only an interrupted list concerns it, which is recent.
+		return b.CountUnread(max(order.FirstCompared, order.ComparisonEnd-min(order.ComparisonEnd, maxAwaitedEntries)), order.ComparisonEnd)
 	}
 	return b.CountUnread(order.FirstCompared, order.ComparisonEnd)
 }
@@ -84,7 +86,7 @@ func (b *Book) compareIfReady(order *Order) {
 		return
 	}
 	isHeldAnyway := order.IsLimitFixed && order.Limit == 0
-	if count := b.countAwaited(order); count == 0 || count > maxAwaitedEntries || isHeldAnyway {
+	if count := b.countAwaited(order); count == 0 || count > maxAwaitedEntries && !order.isResolvedList() || isHeldAnyway {
 		b.compareOrder(order)
 	}
 }
@@ -96,6 +98,10 @@ func (b *Book) compareOrder(order *Order) {
 	order.ComparisonEnd = 0
 	if b.awaitsComparison(order) && !order.IsSentByPhone() {
 		isComplete, order.HasSeenForeign = false, true
+	}
+	if order.isResolvedList() && !order.IsKeyNew && !isComplete {
+		order.Limit, order.IsLimitFixed = 0, true // No exit has supplied an entry that may be of its key.
+		return
 	}
 	if order.IsResolved {
 		b.adoptForeignOutcomes(order)
