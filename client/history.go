@@ -179,7 +179,7 @@ func (w *wallet) pruneHistory() {
 func (w *wallet) pruneOrder(order *orderbook.Order) {
 	history, usedKey, rows := &w.history, w.formatUsedKey(order.Key), order.ListOutputs(0, len(order.Rows))
 	outcome := prunedOutcome{Digest: w.computeOrderDigest(order.Key, order.PayoutID, rows)}
-	if !slices.ContainsFunc(order.Rows, mayBePaid) {
+	if !slices.ContainsFunc(order.Rows, mayBePaid) && !w.mayBePaidLater(order) {
 		outcome.Status = StatusRejected
 	} else if !slices.ContainsFunc(order.Rows, func(row orderbook.Row) bool { return row.Status != orderbook.StatusConfirmed }) {
 		outcome.Status = StatusConfirmed
@@ -197,6 +197,14 @@ func (w *wallet) pruneOrder(order *orderbook.Order) {
 		w.stage(listKey, encodeRecord(order.CreatedAt))
 		history.prunedLists[listKey] = order.CreatedAt
 	}
+}
+
+// mayBePaidLater reports whether a later payment of the order's list, such as a retry, may have paid a row or still can.
+func (w *wallet) mayBePaidLater(order *orderbook.Order) bool {
+	return slices.ContainsFunc(slices.Concat(w.history.final, w.book.Orders), func(other *orderbook.Order) bool {
+		isLater := other.Number > order.Number && getListKey(other) == getListKey(order)
+		return isLater && (!other.IsFinal() || slices.ContainsFunc(other.Rows, mayBePaid))
+	})
 }
 
 // checkUsedKey returns an error if a payment that has left the history had the key of order.

@@ -86,7 +86,7 @@ type usedKeyRecord struct {
 type prunedOutcome struct {
 	// Digest is that of the rows and the payout.
 	Digest string `json:"digest,omitempty"`
-	// Status is StatusConfirmed if every row was paid, StatusRejected if none was, and otherwise empty.
+	// Status is StatusConfirmed if every row was paid, StatusRejected if none was, even by a retry, and otherwise empty.
 	Status Status `json:"status,omitempty"`
 }
 

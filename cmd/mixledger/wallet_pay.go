@@ -246,6 +246,12 @@ func (c *walletCancelCommand) Run(ctx context.Context) error {
 		return flags.followPayment(ctx, wallet.Command{Action: wallet.ActionCancel, Key: c.ID}, client.StatusCancelled)
 	}
 	reply, err := wallet.SendCommand(ctx, c.Directory, wallet.Command{Action: wallet.ActionSignCancelCode, Key: c.ID})
+	if wallet.GetErrorKind(err) == wallet.GetErrorKind(client.ErrAlreadyFinal) {
+		// The standard output is for the code.
+		if reply, err = wallet.SendCommand(ctx, c.Directory, wallet.Command{Action: wallet.ActionGetPayment, Key: c.ID}); err == nil {
+			err = fmt.Errorf("the payment is final, and has no code: %s", wallet.FormatNotice(reply.SummarizePayment().Notice))
+		}
+	}
 	if err != nil {
 		return err
 	}

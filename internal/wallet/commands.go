@@ -2,6 +2,9 @@ package wallet
 
 import (
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 
 	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -54,6 +57,8 @@ type Reply struct {
 	Payment client.Payment `json:"payment,omitzero"`
 	Order   Order          `json:"order,omitzero"`
 	Scan    ScanResult     `json:"scan,omitzero"` // also holds the sale or the carried code of other actions
+	// LaterKeys holds the retries and corrections that have taken over unpaid rows of Payment.
+	LaterKeys []string `json:"later_keys,omitempty"`
 	// IsRepeated marks the reply to ActionPay for a sale that was final before it.
 	IsRepeated bool            `json:"repeated,omitempty"`
 	Undecided  []ledger.Output `json:"undecided,omitempty"` // of a correction
@@ -64,10 +69,15 @@ type Reply struct {
 
 // SummarizePayment describes the reply's payment.
 func (r *Reply) SummarizePayment() Summary {
+	summarize := r.Summarize
 	if r.IsRepeated {
-		return r.SummarizeRepeat(r.Payment)
+		summarize = r.SummarizeRepeat
 	}
-	return r.Summarize(r.Payment)
+	summary := summarize(r.Payment)
+	if len(r.LaterKeys) > 0 {
+		summary.Detail = joinSentences(summary.Detail, r.translate("detail.later_payments", strings.Join(r.LaterKeys, ", ")))
+	}
+	return summary
 }
 
 // buildPoll returns the command that reads the subject of r again.
@@ -137,6 +147,9 @@ func (s *Session) executeCommand(command Command) (reply Reply, err error) {
 		reply.Scan.Carried, err = getPointer(s.Client.GetCarried(command.Key))
 	default:
 		err = fmt.Errorf("the running wallet does not know the action %q; restart it", command.Action)
+	}
+	if slices.ContainsFunc(reply.Payment.Rows, IsUnpaid) {
+		reply.LaterKeys = slices.Compact(slices.Sorted(maps.Values(s.GetListView(reply.Payment.Key).LaterKeys)))
 	}
 	reply.Snapshot = s.GetOverview()
 	if command.Action == ActionGetIncoming || command.Action == ActionRefresh {

@@ -1,9 +1,12 @@
 package wallet
 
 import (
+	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
+	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
@@ -57,4 +60,19 @@ func TestCorrectionCountsTheAccountsOfAPrunedList(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestRetriedPaymentIsNotReportedAsUnpaid(t *testing.T) {
+	runPayer(t, func(t *testing.T, p *testPayer) {
+		p.payCancelledList(1, 2)
+		retryKey := p.payOrder(must(p.PrepareRetry("list", "")))
+		reply := must(p.executeCommand(Command{Action: ActionGetPayment, Key: "list"}))
+		if detail := reply.SummarizePayment().Detail; !strings.Contains(detail, retryKey) {
+			t.Errorf("the status is %q, expected it to name %s", detail, retryKey)
+		}
+		p.pruneLists()
+		if _, err := p.Pay(buildListOrder("list", 1, 2)); !errors.Is(err, client.ErrAlreadyFinal) || errors.Is(err, client.ErrUnpaidEarlier) {
+			t.Errorf("the pruned key gave %v, expected ErrAlreadyFinal without ErrUnpaidEarlier", err)
+		}
+	})
 }
