@@ -30,7 +30,7 @@ of the wallet's key: unless the request is proven to be newer than that entry.
 A restored wallet could not sign a sale's payment again, since its nonce committed to the sale's ID. It thus took its account's first sales for a replaced key's payments, and held each new ID for those shops.
 A transaction whose order ID names the sale needs no such commitment, and now has none (`TestRestoredBuyerPaysANewKeyToItsShop`).
 
-**Still open.** That remains for sales that 0.3.0 paid (`TestKnownIssueRestoredBuyerOfVersion3HoldsANewKeyToItsShop`). A page omits half of each signature, and the nonce and the tag depend on 128 random bits that the wallet has lost, so such an
+**Still open.** That remains for [requests of 0.3.0](bug-one-payment-two-sales.md), and for sales that it paid (`TestKnownIssueRestoredBuyerOfVersion3HoldsANewKeyToItsShop`). A page omits half of each signature, and the nonce and the tag depend on 128 random bits that the wallet has lost, so such an
 entry is the same to it whichever key signed it. No certified state of format 3 says when a key was replaced, so a later format could not supply that either. Paying would repeat a replaced key's IDs.
 
 **A request that 0.3.0 paid under a replaced key** was paid again, once the user had confirmed an equal purchase: that decision had marked the entry as another sale's, so that a daily purchase was not held for ever.
