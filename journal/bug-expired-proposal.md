@@ -18,6 +18,7 @@ So did two equal issues around a short halt, with every clock right.
 **Found by** a language-model tester. Records before format 3 have no amount, so the ledger compared none of them.
 
 **Fix.** It cannot know, so it rejects (outcome 33): a proposal without a known height or a repeat slot may precede any such record. An offline issue of format 4 has the same bytes, and needs `--known-block` there.
+A language-model tester then repeated a redemption offline, since that has a repeat slot. Old records have no slot to compare it with, so it is rejected too, and with it an open one of 0.3.0.
 
 **Test.** `TestOpenIssueOfFormat2DoesNotExecuteAfterAnEqualOne`. `TestEndToEndUpgradeUnderLoad` expected the open issue of 0.1.0 and 0.2.0 to execute. It now requires the rejection, proposes it again, and checks the same balances.
 `TestFormat1OfficeStateIsConverted` shows the default expiry with a closure in place of an issue.

@@ -78,13 +78,16 @@ func (p *Proposal) Describe(genesis *chain.Genesis) string {
 	}
 	switch {
 	case p.changesSupply() && p.KnownHeight == 0 && p.RepeatSlot == 0:
-		d.addLine("Unless", "an equal one has executed under version 0.3.0 or later, or one of any amount may have under an earlier version")
+		d.addLine("Unless", "an equal one has executed under version 0.3.0 or later")
 	case p.changesSupply() && p.KnownHeight == 0: // RepeatSlot alone decides about the records of format 3.
 		d.addLine("Unless", "an equal one has executed under a later version than 0.3.0")
 	case p.changesSupply():
 		d.addLine("Unless", "an equal one has executed after block %d", p.KnownHeight)
 	case p.KnownHeight != 0:
 		d.addLine("Based on", "block %d", p.KnownHeight)
+	}
+	if p.changesSupply() && p.KnownHeight == 0 && (p.RepeatSlot == 0 || p.Kind == ledger.KindRedeem) {
+		d.addLine("Unless", "one of any amount may have executed under version 0.2.0 or earlier")
 	}
 	if p.RepeatSlot != 0 {
 		d.addLine("Unless", "an equal one has executed since %s, under version 0.3.0 or later", formatSlot(genesis, p.RepeatSlot))

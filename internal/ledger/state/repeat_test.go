@@ -324,6 +324,10 @@ func TestOpenIssueOfFormat2DoesNotExecuteAfterAnEqualOne(t *testing.T) {
 			f.reloadSnapshot()
 			contents.ExpirySlot = distantSlot
 			f.requireOutcomes(f.signUnsigned(contents), ledger.OutcomeMayRepeat)
+			if kind == ledger.KindRedeem {
+				contents.RepeatSlot = 1
+				f.requireOutcomes(f.signUnsigned(contents), ledger.OutcomeMayRepeat)
+			}
 			f.requireOutcomes(f.signOnline(contents), ledger.OutcomeConfirmed)
 		}
 	}

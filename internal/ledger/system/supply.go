@@ -59,11 +59,12 @@ func (e *Editor) IsUnacknowledged(record *Record, contents *ledger.UnsignedTrans
 	return record.Height >= e.protocol.FormatHeight || record.MayFollow(contents.RepeatSlot, e.protocol.FormatHeight-2, e.next.upgradeSlot)
 }
 
-// MayRepeatFormat2 reports whether contents, an issue or a redemption, may have been signed before an equal one of
+// MayRepeatFormat2 reports whether contents, an issue or a redemption, may repeat an equal one of
 // format 1 or 2. Those records have no amount, and in format 1 no kind. log is the office log.
 func MayRepeatFormat2(contents *ledger.UnsignedTransaction, log []Record) bool {
-	// A KnownHeight or a RepeatSlot shows that it was signed in a later format.
-	return contents.KnownHeight == 0 && contents.RepeatSlot == 0 && slices.ContainsFunc(log, func(record Record) bool {
+	// Only format 3 signs an issue with a RepeatSlot. That of a redemption cannot be compared with records without a slot.
+	isLater := contents.KnownHeight != 0 || contents.Kind == ledger.KindIssue && contents.RepeatSlot != 0
+	return !isLater && slices.ContainsFunc(log, func(record Record) bool {
 		return !record.HasOutcomes() || record.Kind == contents.Kind && record.Slot == 0 && record.Outcomes.HasConfirmedRow()
 	})
 }
