@@ -34,3 +34,6 @@ A language-model tester found more after these fixes.
 **A tester's lead:** an offline `--replaces` of a correction of 0.3.0 is rejected after a reversal. That holds only if the correction omitted the reversed row, which the ledger keeps. Format 3 stored the same
 digest whether or not every listed row took effect, so the ledger cannot accept it as a base. The rejection moves nothing and says to correct online, which works:
 `TestOfflineCorrectionAfterAReversalNeedsAllRowsOfAFormat3Approval`.
+
+**An online correction that listed a reversed row exited 0** (a language-model tester). Only changed rows were compared with the payout, and online the reversed row is in the base. Every listed row now is:
+`TestCorrectionThatAddsAReversedRowAgainReportsIt`. A repeated `submit` describes the present payout, so it also names a row that was reversed after the correction.

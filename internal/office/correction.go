@@ -157,6 +157,11 @@ func (o *Office) verifyCorrection(ctx context.Context, action Action, result *Re
 	}
 	var removals Result
 	var reversedAccounts []uint32
+	for _, output := range action.Outputs {
+		if row := record.GetRow(output.Recipient); row.Reversed && row.Amount == output.Amount {
+			reversedAccounts = append(reversedAccounts, output.Recipient)
+		}
+	}
 	var removedOutputs []ledger.Output
 	for _, change := range changes {
 		row := record.GetRow(change.Recipient)
@@ -167,9 +172,7 @@ func (o *Office) verifyCorrection(ctx context.Context, action Action, result *Re
 		case !isListed && isPaid:
 			removals.Outcomes = append(removals.Outcomes, ledger.OutcomeAlreadyPaid)
 			removedOutputs = append(removedOutputs, ledger.Output{Recipient: change.Recipient})
-		case !isListed:
-		case row.Reversed && row.Amount == change.After:
-			reversedAccounts = append(reversedAccounts, change.Recipient)
+		case !isListed || row.Reversed && row.Amount == change.After:
 		case len(action.Outputs) <= ledger.MaxRows || change.Before == 0:
 		case isPaid && row.Amount == change.Before:
 			result.Outcomes[index] = ledger.OutcomeAlreadyPaid

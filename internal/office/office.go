@@ -169,7 +169,7 @@ type Result struct {
 
 	// paidRemovals is the element of Rejections that names the rows which a correction removes, but which are paid.
 	paidRemovals error
-	// reversedRows are the elements that name rows which a correction lists anew, but which stay reversed.
+	// reversedRows are the elements that name rows which a correction lists, but which are reversed.
 	reversedRows []error
 }
 

@@ -248,6 +248,10 @@ func TestCorrectionThatAddsAReversedRowAgainReportsIt(t *testing.T) {
 		addition.Replaces = &ReplacedApproval{Payers: removal.Payers, Outputs: removal.Outputs}
 		addition.KnownHeight = office.Client.GetVerifiedHeight()
 		requireError(t, submitAction(t, office, addition), ledger.FormatAccount(2)+": "+reversedRowReason)
+		// Online, the replaced rows are the ledger's, which include the reversed one.
+		addition.Replaces = nil
+		requireNoError(t, office.PrepareCorrection(t.Context(), &addition, true))
+		requireError(t, submitAction(t, office, addition), ledger.FormatAccount(2)+": "+reversedRowReason)
 	})
 }
 
