@@ -37,3 +37,6 @@ digest whether or not every listed row took effect, so the ledger cannot accept 
 
 **An online correction that listed a reversed row exited 0** (a language-model tester). Only changed rows were compared with the payout, and online the reversed row is in the base. Every listed row now is:
 `TestCorrectionThatAddsAReversedRowAgainReportsIt`. A repeated `submit` describes the present payout, so it also names a row that was reversed after the correction.
+
+**The office did not name the upgrade once the validators ran the new version** (a language-model tester), and approvers then signed offline. Those validators refuse every proven method. The client now takes the
+format from the block that it has verified: `TestEndToEndNewOfficeSaysThatTheNetworkAwaitsItsUpgrade`.

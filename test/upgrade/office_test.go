@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/bilvana/mixledger/internal/node"
 )
 
 func TestEndToEndOfficeContinuesAfterTheUpgradeAndTheLossOfItsApprovers(t *testing.T) {
@@ -70,6 +72,13 @@ func TestEndToEndNewOfficeSaysThatTheNetworkAwaitsItsUpgrade(t *testing.T) {
 	s.installRelease(getCurrentExecutable)
 	s.writeFile("week.csv", fmt.Sprintf("account,amount\n%s,10\n", ada))
 	const cause = "the network awaits its upgrade"
-	s.requireRefusal(cause, "payout approve week.csv --name week --payer %s --proposal week.proposal --key first.key --yes", ada)
-	s.requireRefusal(cause, "office freeze %s --key registrar.key", ada)
+	requireRefusals := func() {
+		s.requireRefusal(cause, "payout approve week.csv --name week --payer %s --proposal week.proposal --key first.key --yes", ada)
+		s.requireRefusal(cause, "office freeze %s --key registrar.key", ada)
+	}
+	requireRefusals()
+	s.killProcesses(validatorNames...)
+	s.startProcesses("node %s", validatorNames...)
+	s.waitForStatus("the wait for the upgrade", func(status node.Status) bool { return strings.Contains(status.Problem, "waiting for the upgrade") }, validatorNames...)
+	requireRefusals()
 }

@@ -76,6 +76,10 @@ func callProven[Request, Opening any](
 		return verify(block, response.Opening)
 	}
 	_, err = callMethod(ctx, c, m, request, check)
+	// A validator of this version serves only its blocks until the upgrade.
+	if height := c.highest.Height; errors.Is(err, ErrUnavailable) && c.rosters.Load().Roster.GetFormat(height) < chain.CurrentFormat {
+		err = fmt.Errorf("block %d has an earlier format than %d: %w", height, chain.CurrentFormat, ErrOldFormat)
+	}
 	return block, err
 }
 
