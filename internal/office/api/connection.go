@@ -123,6 +123,7 @@ func Connect(ctx context.Context, genesis *chain.Genesis, key ed25519.PrivateKey
 	client.transport.TLSClientConfig.VerifyConnection = func(state tls.ConnectionState) error {
 		return verifyValidator(state, client.scheme, genesis.ID(), client.rosters.Load().Roster)
 	}
+	client.selectFirstResponder(ctx)
 	if err := client.waitForFirstBlock(ctx); err != nil {
 		if client.Close(); errors.Is(err, ErrNoRole) {
 			return nil, err

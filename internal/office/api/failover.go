@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 )
 
@@ -19,6 +20,8 @@ const (
 	slowCallDuration = 5 * time.Second
 	// failureBackoff is how long rotateValidator skips a validator whose attempt has failed.
 	failureBackoff = time.Minute
+	// fallbackDelay is the lead of the first address in selectFirstResponder.
+	fallbackDelay = time.Second
 	// lagPollCount is how often per block interval a validator that is behind is asked again.
 	lagPollCount = 10
 )
@@ -28,6 +31,32 @@ type attemptFunc func(ctx context.Context, address string) error
 
 // SwitchValidator directs the next call to the next address.
 func (c *Client) SwitchValidator() { c.addressIndex = (c.addressIndex + 1) % len(c.addresses) }
+
+// selectFirstResponder directs the next call to the first validator that answers. Otherwise each unreachable host at the
+// start of the list would delay a freeze by handshakeTimeout.
+func (c *Client) selectFirstResponder(ctx context.Context) {
+	if len(c.addresses) == 1 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.limitTimeout(ctx, handshakeTimeout))
+	defer cancel()
+	var group sync.WaitGroup
+	var selection sync.Once
+	for index := range c.addresses {
+		group.Go(func() {
+			select {
+			case <-time.After(time.Duration(min(index, 1)) * fallbackDelay):
+			case <-ctx.Done():
+				return
+			}
+			if _, err := c.sendProbe(ctx, index); err == nil {
+				selection.Do(func() { c.addressIndex = index })
+				cancel()
+			}
+		})
+	}
+	group.Wait()
+}
 
 func (c *Client) hasFailedRecently(index int) bool {
 	return time.Since(c.failureTimes[index]) < failureBackoff
