@@ -15,3 +15,5 @@ After a view key rotation, a genuine answer "proves nothing".
 
 **Tests.** `client.TestBuyerVerifiesAReceiptCodeAfterValidatorChanges`, `wallet.TestCodeWithAThousandRosterChangesIsRead`,
 `wallet.TestCarriedCheckGivesANewBalanceAfterAnUnfinishedOne`, `TestLongInvitationIsPrintedAndReadAsSeveralPictures`.
+
+The tester's `view-key-rotation.sh` ends in a set-up error, by its own assumption: its driver calls the internal `Snapshots.Write` with the arguments from before snapshots were streamed, and does not compile. A copy with that call adapted passes.

@@ -8,3 +8,5 @@
 **Fix.** A start removes such files, also those of earlier releases. It costs nothing.
 
 **Test.** `TestStartRemovesTheMixSeedOfAnInterruptedSave`.
+
+The tester's `mix-key-temporary.py` ends in a set-up error, by its own assumption: it reads `secret` from every JSON file in `keys/`, and `keys/origin` has none. A copy that skips such a file passes.

@@ -27,7 +27,8 @@ A source first kept a snapshot that had been requested since its previous write.
 
 **Result.** `snapshot-memory.py`: 161 to 163 MB with the same 142 MB snapshot. 2,100 full accounts, under load: 71 to 79 MB with a snapshot of 309 MB. With the 142 MB snapshot, the peak was
 221 to 255 MB while the payments were made, 181 to 227 MB in a download and 179 MB in a rebuild.
-`order-record-growth.py` bounds the snapshot's size, and so still fails.
+`order-record-growth.py` still fails, by its own assumption: it divides the snapshot file's size by the accounts and compares that with the 300 MB of memory, which no longer holds the records.
+It now reports 294 kB for an account that fills every transaction with 48 payments, twice the earlier figure, since format 4 adds row records. That is disk, and no bound on it can forget a record without paying twice.
 
 **Cost.** 4 kB of disk for each account that has made 32 payments, and more for full ones. One write in 32 payments, and one read in about 50. A snapshot is still written on the
 replica's goroutine, so blocks wait for it; accounts that fill their records make that longer.
