@@ -124,6 +124,8 @@ func (c *Client) CarryForSale(sale Sale, code string) (Carried, error) {
 	switch described, _ := decoded.describe(); {
 	case sale.ID == "" || decoded.saleID != strings.ToLower(sale.ID):
 		return Carried{}, fmt.Errorf("%w: it was signed for another request", ErrWrongSale)
+	case described.Tag != DeriveSaleTag(sale.ID) && c.wallet.isSaleTag(described.Tag):
+		return Carried{}, fmt.Errorf("%w: its order ID names another sale of this account", ErrWrongSale)
 	case described.IsCancel || described.IsPayout:
 		return Carried{}, fmt.Errorf("%w: it is a cancellation or a row of a payout", ErrWrongSale)
 	case described.Recipient != sale.Recipient:
@@ -132,6 +134,12 @@ func (c *Client) CarryForSale(sale Sale, code string) (Carried, error) {
 		return Carried{}, fmt.Errorf("%w: its amount is %d, expected %d", ErrWrongSale, described.Amount, sale.Amount)
 	}
 	return c.wallet.addCarried(decoded, sale.ID)
+}
+
+// isSaleTag reports whether a payment with tag gets IncomingPayment.IsForSale.
+func (w *wallet) isSaleTag(tag string) bool {
+	id, _ := hex.DecodeString(tag) // describe has encoded it.
+	return len(id) > 0 && orderbook.IsSaleOf(w.key, ledger.OrderID(id))
 }
 
 func (w *wallet) addCarried(code requestCode, saleID string) (Carried, error) {
@@ -145,6 +153,9 @@ func (w *wallet) addCarried(code requestCode, saleID string) (Carried, error) {
 	if target != nil && target.IsQuery && target.Status.IsFinal() {
 		w.removeCarried(target) // Equal queries have equal codes, and the owner expects a new reply.
 		target = nil
+	}
+	if target != nil && saleID != "" && target.SaleID != "" && !strings.EqualFold(target.SaleID, saleID) {
+		return Carried{}, fmt.Errorf("%w: its transaction is carried for another sale", ErrWrongSale)
 	}
 	wasPaid := target != nil && target.Status == StatusConfirmed
 	if target == nil {

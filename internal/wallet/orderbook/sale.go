@@ -87,7 +87,8 @@ func deriveSaleOrderID(key string) []byte {
 // SelectSaleCommitment returns what the signature of a code with contents commits to: the sale's ID, or nil if the order ID
 // already names the sale. A restored wallet can then sign the transaction again, which proves it to be of its key.
 func SelectSaleCommitment(contents *ledger.UnsignedTransaction, saleID string) []byte {
-	if len(contents.Parts) == 1 && bytes.Equal(contents.Parts[0].ID[:], DeriveSaleOrderID(saleID)) {
+	// Without the MAC of GenerateSaleID, a seller cannot refuse that order ID in the code of another sale.
+	if hasSaleChecksum(saleID) && len(contents.Parts) == 1 && bytes.Equal(contents.Parts[0].ID[:], DeriveSaleOrderID(saleID)) {
 		return nil
 	}
 	commitment, _ := hex.DecodeString(saleID) // The caller validates it.
