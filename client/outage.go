@@ -131,7 +131,7 @@ func (w *wallet) advanceOnlineTime(height uint64, gap time.Duration) {
 		book.OnlineCount, w.account.OnlineRemainder, w.account.Reading = previousCount+1, 0, readingState{}
 	}
 	for _, order := range book.Orders {
-		if wasInOutage && w.mayBeUnsent(order) && order.LeavesAt < book.OnlineCount {
+		if wasInOutage && w.isDelayable(order) && order.LeavesAt < book.OnlineCount {
 			book.MarkChanged(order)
 			if order.LeavesAt == 0 && order.IsUnstarted() { // Once only, or sessions that are shorter than a check would never sign it.
 				book.RequireCheck(order)
@@ -181,10 +181,34 @@ func (w *wallet) handleAcknowledgement(packet uint64) {
 	_ = w.commit() // Recorded in w.failure.
 }
 
-// mayBeUnsent reports whether an outage delays order: whether any of its rows could first reach the ledger at the
+// directSend is a call of SendDirectly, by both clocks: the monotonic one may stop in a suspension.
+type directSend struct {
+	orderNumber     uint64
+	monotonic, wall time.Time
+}
+
+// noteDirectSend exempts order from the outage before this call. It does not outlast the session.
+func (w *wallet) noteDirectSend(order *orderbook.Order) {
+	w.packets.directSends = slices.DeleteFunc(w.packets.directSends, func(send directSend) bool { return !w.isRecentSend(send) })
+	w.packets.directSends = append(w.packets.directSends, directSend{order.Number, time.Now(), readWallClock(w.config)})
+}
+
+func (w *wallet) isRecentSend(send directSend) bool {
+	return max(time.Since(send.monotonic), readWallClock(w.config).Sub(send.wall).Abs()) <= maxBriefOutage
+}
+
+// isDelayable reports whether an outage that ends now delays order. For one that is sent directly, the outage counts from
+// that call: the user has not chosen to send it at a later reconnection.
+func (w *wallet) isDelayable(order *orderbook.Order) bool {
+	return w.mayBeUnsent(order) && !slices.ContainsFunc(w.packets.directSends, func(send directSend) bool {
+		return send.orderNumber == order.Number && w.isRecentSend(send)
+	})
+}
+
+// mayBeUnsent reports whether any row of order could first reach the ledger at the
 // reconnection. That is so unless all are signed and acknowledged, and the link has held since.
 func (w *wallet) mayBeUnsent(order *orderbook.Order) bool {
-	if order.IsSentDirectly || !order.IsSentByPhone() {
+	if !order.IsSentByPhone() {
 		return false
 	}
 	if order.HasRow(orderbook.StatusQueued) {
@@ -202,7 +226,7 @@ func (w *wallet) areOrdersDelayed() (hasDelayed bool) {
 		if !order.IsSentByPhone() || order.Status == orderbook.StatusHeld {
 			continue
 		}
-		if order.LeavesAt <= w.book.OnlineCount && (!w.isInOutage() || !w.mayBeUnsent(order)) {
+		if order.LeavesAt <= w.book.OnlineCount && (!w.isInOutage() || !w.isDelayable(order)) {
 			return false
 		}
 		hasDelayed = true

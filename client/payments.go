@@ -141,6 +141,9 @@ func (w *wallet) changePayment(key string, change func(target *orderbook.Order) 
 	if err := change(target); err != nil {
 		return w.takeSnapshot(target), err
 	}
+	if w.mayBeUnsent(target) {
+		w.stageAccount() // for OnlineAt
+	}
 	if err := w.commit(); err != nil {
 		return Payment{}, err
 	}
@@ -166,13 +169,14 @@ func (w *wallet) cancelOrder(target *orderbook.Order) error {
 
 // SendDirectly makes this phone send a payment in its next packets: one that waits for Payment.LeavesAt, or one of
 // SignCode. The payment still executes once. The code stays valid, unless its sale must first be compared with the
-// transactions of other copies.
+// transactions of other copies. An outage that lasts for over two minutes after the call delays the payment.
 func (c *Client) SendDirectly(key string) (Payment, error) {
 	return c.wallet.changePayment(key, func(target *orderbook.Order) error {
 		if target.IsFinal() {
 			return ErrAlreadyFinal
 		}
 		c.wallet.book.SendDirectly(target)
+		c.wallet.noteDirectSend(target)
 		return nil
 	})
 }

@@ -58,6 +58,7 @@ type packetState struct {
 	acknowledgedCount uint32
 	// scheduledTime is the link's at the previous packet.
 	scheduledTime time.Duration
+	directSends   []directSend
 }
 
 // submitRequest calls submit once, with the request of the next payload packet or nil for cover. Every transaction

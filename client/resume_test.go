@@ -125,13 +125,12 @@ func TestOldRejectionIsProvenInSessionsOfOnePacket(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone := n.openOfflinePhone(0)
 		phone.signCode("rejected", newOutput(accountCount, 1), "")
-		_, err := phone.SendDirectly("rejected")
-		n.Require(err)
 		phone.signCode("later", newOutput(accountCount, 1), "")
 		for _, transaction := range phone.listSigned() {
 			n.execute(transaction)
 		}
 		n.executeCancels(0, 2, 20)
+		phone.start().sendDirectly("rejected") // An earlier call would be followed by an outage.
 		phone.restartUntil("the rejection is proven", 10, func() bool { return phone.hasStatus("rejected", StatusRejected) })
 	})
 }
