@@ -39,6 +39,7 @@ func (c *Client) GetHealth() Health {
 	}
 	if failure != nil {
 		health.Ready, health.Problem, health.IsForked = false, failure.Error(), errors.Is(failure, ErrFork)
+		health.HasStorageFailure = errors.Is(failure, ErrStorage)
 	} else if status.Forecast != nil {
 		health.Estimate = estimateCompletion(status, queuedRowCount, unsentRowCount)
 		if queuedRowCount > 0 {

@@ -260,6 +260,8 @@ type Health struct {
 	Problem string `json:"problem,omitempty"`
 	// IsForked is set for good after ErrFork. Outcomes and the balance may then be those of an abandoned chain.
 	IsForked bool `json:"forked,omitempty"`
+	// HasStorageFailure is set after ErrStorage, until the wallet is opened again. It then sends and learns nothing.
+	HasStorageFailure bool `json:"storage_failed,omitempty"`
 	// Entry is the validator index of the entry, valid while Connected.
 	Entry int `json:"entry"`
 	// UsesFallback is true while the entry is reached through Config.ListenFallback, because UDP is blocked.

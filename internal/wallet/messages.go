@@ -90,6 +90,8 @@ func (s Snapshot) DescribeConnection() string {
 	switch health := s.Health; {
 	case health.IsForked:
 		return s.translate("hint.ledger_forked")
+	case health.HasStorageFailure:
+		return s.translate("hint.storage_failed")
 	case s.IsOffline:
 		return s.translate("connection.offline")
 	case health.Problem != "" && health.Ready:

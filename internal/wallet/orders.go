@@ -210,8 +210,14 @@ func (s *Session) findSaleRetry(order Order) (_ client.Payment, found bool) {
 	}
 }
 
+// lacksSignal is false for a client that has stopped, whose own error names the cause.
+func (s *Session) lacksSignal() bool {
+	health := s.Client.GetHealth()
+	return !health.Ready && !health.HasStorageFailure && !health.IsForked
+}
+
 func (s *Session) paySaleDirectly(order Order) (client.Payment, error) {
-	if _, err := s.Client.GetPayment(order.GetKey()); err != nil && !s.Client.GetHealth().Ready {
+	if _, err := s.Client.GetPayment(order.GetKey()); err != nil && s.lacksSignal() {
 		return client.Payment{}, errNotConnected
 	}
 	payment, err := s.Client.SignCode(order.convert(), order.SaleID)
@@ -240,7 +246,7 @@ func (s *Session) Cancel(key string) (client.Payment, error) {
 // Without a connection it fails, since the payment would leave at a time that the user cannot know.
 func (s *Session) SendDirectly(key string) (client.Payment, error) {
 	payment, err := s.Client.GetPayment(key)
-	if err == nil && !payment.Status.IsFinal() && !s.Client.GetHealth().Ready {
+	if err == nil && !payment.Status.IsFinal() && s.lacksSignal() {
 		return client.Payment{}, errNotConnected
 	}
 	return s.changeOpenPayment(key, s.Client.SendDirectly)

@@ -34,6 +34,8 @@ func (s Snapshot) DescribeSale(sale Sale) Notice {
 	case carried.Status.IsFinal():
 		kind := noticeKind{"Not paid", "status.not_paid", ToneUnpaid}
 		return s.buildNotice(kind, s.translate("sale.not_paid"), s.describeReason(carried.Reason))
+	case s.Health.HasStorageFailure:
+		return s.buildNotice(noticeUnconfirmed, s.translate("hint.storage_failed"), keepGoods)
 	case !s.Health.Ready:
 		kind := noticeKind{"Waiting", "status.no_signal", ToneWarning}
 		return s.buildNotice(kind, s.translate("sale.no_signal"), keepGoods)
@@ -47,6 +49,8 @@ func (s Snapshot) DescribeSale(sale Sale) Notice {
 // code may be an old one.
 func (s Snapshot) DescribeCarried(carried client.Carried) Notice {
 	switch {
+	case s.Health.HasStorageFailure && !carried.Status.IsFinal():
+		return s.buildNotice(noticeUnconfirmed, s.translate("hint.storage_failed"))
 	case carried.Status == client.StatusUnconfirmed:
 		return s.buildNotice(noticeUnconfirmed, s.translate("carried.open"))
 	case !carried.Status.IsFinal():

@@ -159,6 +159,8 @@ func (s Snapshot) describeOpenPayment(summary Summary, tally rowTally) Notice {
 		return s.buildNotice(kind, detail)
 	case summary.ShowsCode:
 		return s.buildNotice(noticeKind{"Signed", "status.needs_receipt", ToneWaiting}, s.translate("detail.signed"))
+	case s.Health.HasStorageFailure:
+		return s.buildNotice(noticeUnconfirmed, s.translate("hint.storage_failed"))
 	case summary.CancelRequested:
 		kind, detail = noticeKind{"Cancelling", "status.cancelling", ToneWarning}, s.translate("detail.cancelling")
 		if !summary.LeavesAt.IsZero() && s.Health.Ready {
