@@ -16,6 +16,10 @@ in place of the tag. In a sale's, 16 bits are a MAC under the seller's key, so e
 tags that had been rejected: a shop's tags would have repeated after about 130 sales, and shown which payments are typed. With 40 random bits that takes a million.
 A typed payment still names no sale, and the seller is told so. One in 65,536 passes for a sale's, and is then listed only among the incoming payments.
 
+**Open.** A language-model tester showed that case: `close-sale` said that the payment had not arrived. It now says that one has, apparently for a sale that this phone lacks. No sale can accept it
+(`TestKnownIssueTypedPaymentThatPassesTheSaleMACIsNotAccepted`). Its entry is byte for byte one that a sale of another copy could have caused, so a wallet that accepts one accepts the other, and one payment settles two sales.
+The payer cannot avoid such an ID without the seller's secret, and a public mark of typed payments would show them to every reader of the ledger. A longer MAC only makes it rarer, and makes a shop's order IDs repeat sooner.
+
 **Cost.** Whoever has the request and the ledger finds the payment exactly.
 
 **Tests.** internal/wallet/sale_tag_test.go.

@@ -196,6 +196,9 @@ func (s *Session) selectArrival(sale Sale, selector string) (*client.IncomingPay
 	}
 	switch len(selected) {
 	case 0:
+		if slices.ContainsFunc(s.listPaymentsOfUnknownSales(sale), isSelected) {
+			return nil, NewError(KindNoArrival, "error.arrival_of_unknown_sale")
+		}
 		return nil, NewError(KindNoArrival, "error.no_arrival")
 	case 1:
 		return &selected[0].IncomingPayment, nil
@@ -205,4 +208,17 @@ func (s *Session) selectArrival(sale Sale, selector string) (*client.IncomingPay
 		ids = append(ids, arrival.ID)
 	}
 	return nil, NewError(KindInvalidArgument, "error.several_arrivals", strings.Join(ids, ", "))
+}
+
+// listPaymentsOfUnknownSales returns the payments that sale could take, if they did not name a sale that the wallet lacks.
+func (s *Session) listPaymentsOfUnknownSales(sale Sale) (payments []Arrival) {
+	records := s.getState().Sales
+	for _, payment := range s.Client.ListIncoming() {
+		isNamed := func(record saleRecord) bool { return client.DeriveSaleTag(record.ID) == payment.Tag }
+		takesPayment := func(record saleRecord) bool { return record.ID == sale.requestID && record.mayTake(payment) }
+		if payment.IsForSale && slices.ContainsFunc(records, takesPayment) && !slices.ContainsFunc(records, isNamed) {
+			payments = append(payments, Arrival{IncomingPayment: payment, ID: formatArrivalID(payment)})
+		}
+	}
+	return payments
 }

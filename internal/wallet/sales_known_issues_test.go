@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -20,5 +21,30 @@ func TestKnownIssueCodeOfAnotherKeyGetsNoOutcome(t *testing.T) {
 			violation = fmt.Errorf("the sale is %s, although its code can never execute", s.getLabel(sale))
 		}
 		knownissue.ExpectFailure(s.t, violation)
+	})
+}
+
+func TestPaymentOfAnUnknownSaleIsNotSaidToBeMissing(t *testing.T) {
+	runShop(t, 0, func(s *testShop) {
+		sale := must(s.seller.CreateSale(5))
+		payDirectly(s.Network, s.buyer, must(s.seller.Client.NewSale(5)).ID, ledger.Output{Recipient: 1, Amount: 5})
+		s.readIncoming()
+		if _, err := s.seller.CloseSale(sale.ID, ledger.FormatAccount(0)); err == nil || !strings.Contains(FormatError(err), "other phone") {
+			s.t.Errorf("CloseSale returned %v, expected the payment of another sale", err)
+		}
+	})
+}
+
+// The key's order ID passes the seller's MAC by chance, as one in 65,536 does.
+func TestKnownIssueTypedPaymentThatPassesTheSaleMACIsNotAccepted(t *testing.T) {
+	runShop(t, 0, func(s *testShop) {
+		sale := must(s.seller.CreateSale(5))
+		payDirectly(s.Network, s.buyer, "invoice-33675", ledger.Output{Recipient: 1, Amount: 5})
+		s.readIncoming()
+		if incoming := s.seller.Client.ListIncoming(); len(incoming) != 1 || !incoming[0].IsForSale {
+			s.t.Fatalf("the incoming payments are %+v, expected one that passes the MAC", incoming)
+		}
+		_, err := s.seller.CloseSale(sale.ID, ledger.FormatAccount(0))
+		knownissue.ExpectFailure(s.t, err)
 	})
 }
