@@ -167,7 +167,8 @@ func (w *wallet) applyConfirmation(
 			w.requestViewKey(packet)
 		}
 	}
-	return proven, w.applySentPage(packet, proven, packet != 0), nil
+	isComplete = w.applySentPage(packet, proven, packet != 0)
+	return proven, isComplete, w.failure
 }
 
 func (w *wallet) setViewKey(viewKey ledger.ViewKey, packet uint64) {
@@ -250,7 +251,7 @@ func (w *wallet) applyQueryAnswer(packet uint64, header certifiedHeader, answer 
 	if !w.applySentPage(packet, proven, isNew) {
 		w.startScan(proven)
 	}
-	return nil
+	return w.failure
 }
 
 // applyStatement adopts a verified statement, unless the wallet knows a later state.

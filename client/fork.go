@@ -13,13 +13,19 @@ import (
 // shown may no longer hold. It is permanent for the Store: the Client signs and confirms nothing more, and sends only cover.
 var ErrFork = errors.New("the ledger has forked, so confirmed payments may be undone; contact the office")
 
-const forkKey = "fork"
+const (
+	forkKey = "fork"
+
+	maxUnlinkedSent = 8
+)
 
 // forkRecord holds the latest proven facts, with which the wallet compares every later proof.
 type forkRecord struct {
 	Headers  []connection.HeaderID `json:"headers"` // oldest first
 	Sent     provenEnd             `json:"sent"`
 	Received provenEnd             `json:"received"`
+	// UnlinkedSent holds the latest earlier ends of the sent history that no page has reached since, oldest first.
+	UnlinkedSent []ledger.Checkpoint `json:"unlinked_sent,omitempty"`
 	// Read is the end of the received history at the last startSearch, or zero until the incoming payments are requested.
 	Read ledger.Checkpoint `json:"read,omitzero"`
 	// Searches holds the unfinished ones, oldest first.
@@ -48,9 +54,13 @@ func (p *provenEnd) advance(next provenEnd, page *ledger.Page) (isConsistent boo
 	return !contradictsPage && (end.Count != known.Count || end.Accumulator == known.Accumulator)
 }
 
+func isWithinPage(position ledger.Checkpoint, page *ledger.Page) bool {
+	return position.Count >= page.Start.Count && position.Count-page.Start.Count <= uint64(len(page.Sent)+len(page.Received))
+}
+
 // isConsistentWithPage reports whether a verified page has position at its count, or does not reach that count.
 func isConsistentWithPage(position ledger.Checkpoint, page *ledger.Page) bool {
-	if position.Count < page.Start.Count || position.Count-page.Start.Count > uint64(len(page.Sent)+len(page.Received)) {
+	if !isWithinPage(position, page) {
 		return true
 	}
 	count := int(position.Count - page.Start.Count)
@@ -96,12 +106,29 @@ func (w *wallet) holdHistories(header certifiedHeader, sent, received *ledger.Ch
 	if err := w.holdHeader(header); err != nil {
 		return err
 	}
-	height := header.proof.Header.Height
+	height, earlier := header.proof.Header.Height, w.fork.Sent.End
 	if sent != nil && !w.fork.Sent.advance(provenEnd{height, *sent}, page) ||
 		received != nil && (received.Count < w.countKnownReceived(height) || !w.fork.Received.advance(provenEnd{height, *received}, nil)) {
 		return w.stageFork(fmt.Sprintf("the account's history at height %d contradicts an earlier proof", height))
 	}
+	if earlier.Count > 0 && earlier.Count < w.fork.Sent.End.Count {
+		w.fork.UnlinkedSent = append(w.fork.UnlinkedSent[max(len(w.fork.UnlinkedSent)+1-maxUnlinkedSent, 0):], earlier)
+	}
 	w.stage(forkKey, encodeRecord(w.fork))
+	return nil
+}
+
+// holdSentPage precedes every use of a verified page of the sent history. The wallet reads all entries that it did not
+// make, so a page reaches each earlier end that other transactions have followed.
+func (w *wallet) holdSentPage(page *ledger.Page) error {
+	unlinked := w.fork.UnlinkedSent
+	if slices.ContainsFunc(unlinked, func(end ledger.Checkpoint) bool { return !isConsistentWithPage(end, page) }) {
+		return w.stageFork("the account's sent payments contradict an earlier proof")
+	}
+	w.fork.UnlinkedSent = slices.DeleteFunc(unlinked, func(end ledger.Checkpoint) bool { return isWithinPage(end, page) })
+	if len(w.fork.UnlinkedSent) < len(unlinked) {
+		w.stage(forkKey, encodeRecord(w.fork))
+	}
 	return nil
 }
 

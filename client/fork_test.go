@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -196,6 +197,23 @@ func TestSearchBehindAFullHistoryEndsWithoutAFork(t *testing.T) {
 			n.t.Errorf("health is %+v, expected no fork", health)
 		}
 	})
+}
+
+func TestRevertedPaymentBehindOtherTransactionsReportsTheFork(t *testing.T) {
+	for _, otherCount := range []uint64{2, 3, 30} {
+		t.Run(fmt.Sprint(otherCount), func(t *testing.T) {
+			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+				phone := n.connectPhone(0, lossless)
+				phone.payAndConfirm("reverted", newOutput(1, 7))
+				n.Require(phone.Close())
+				n.RollBackToGenesis()
+				time.Sleep(20 * slotLength)
+				n.executeCancels(0, 1, otherCount)
+				n.Require(phone.start().RequestBalance())
+				n.WaitUntil("the payer reports the fork", 40*slotLength, func() bool { return phone.GetHealth().IsForked })
+			})
+		})
+	}
 }
 
 // A header cannot be linked to an earlier one, and a query that the user has not asked for would identify the phone.

@@ -92,7 +92,7 @@ func (w *wallet) countUnreadRequest() {
 
 // applyUnreadPage consumes a page that ends at the book's cursor. It ignores any other.
 func (w *wallet) applyUnreadPage(packet uint64, page *ledger.Page) {
-	if len(page.Sent) > 0 && !slices.ContainsFunc(page.Sent, isOpaque) && page.Verify(w.book.Cursor) {
+	if len(page.Sent) > 0 && !slices.ContainsFunc(page.Sent, isOpaque) && page.Verify(w.book.Cursor) && w.holdSentPage(page) == nil {
 		w.readVerifiedPage(packet, page, w.account.Reading.RequestCount >= disclosureRequestCount)
 	}
 }

@@ -16,6 +16,9 @@ const maxSettledEntries = 256
 // nothing more. packet is 0 if it came in a code. isNew is orderbook.Proof.IsNew.
 func (w *wallet) applySentPage(packet uint64, proven provenPage, isNew bool) (isComplete bool) {
 	end, page := proven.proof.Sent, proven.page
+	if proven.proof.RecentLeaf == 0 && w.holdSentPage(&page) != nil {
+		return true // Recorded in w.failure.
+	}
 	maxHeight := proven.header.proof.Header.Height
 	if proven.window != nil { // Only a statement proves end.Height.
 		maxHeight = cmp.Or(end.Height, maxHeight)

@@ -31,6 +31,9 @@ leave room for every paid sale. The first balance after a carried sale includes 
 the entry of every sale since. On one chain it ends at the oldest of those. It reports a fork only for verified pages: another hash at that end, or the start of the history without a sale. A balance check starts one too, once the wallet has read incoming payments.
 It replaces the count at the end of a reading (`TestSaleBehindAFullHistoryReportsTheFork`, `TestListedPaymentBehindAFullHistoryReportsTheFork`, `TestSearchBehindAFullHistoryEndsWithoutAFork`).
 
+The sent history had the same gap, which a language model found by reading: two other transactions on the second chain hid a reverted payment, since a balance has no page. The wallet now keeps the last eight ends that no page has reached,
+and compares them with the pages that it reads anyway (`TestRevertedPaymentBehindOtherTransactionsReportsTheFork`).
+
 **Left.** A phone that asks for nothing does not notice (`client.TestKnownIssueForkIsMissedUntilTheBalanceIsRequested`). It gets only the latest headers, which show no parent, so they are consistent with its held ones whether or not the chain has forked.
 To tell the two apart it must send something that names a held height or its account. The height tells the entry when the phone paid, and a query at the start of a session identifies the phone to an exit and an observer.
 So no fix keeps a phone's own traffic independent of its payments, unless headers are linked, which is another format.
