@@ -20,6 +20,8 @@
 | One lookup of a false transition transferred 134 kB | The phone verifies the block proof in the first chunk | One more pairing per long transition | `connection.TestFalseTransitionIsAbandonedAtItsFirstChunk` |
 
 A validator can still append false bytes to the true proof of a change that the phone lacks, since no header holds that change's size. That ends with the first honest answer (`TestKnownIssuePaddedTransitionIsDownloadedCompletely`).
+No rule of the phone can prevent it. The header commits only to the whole next roster, so until its last chunk a false change looks like a true one of that size. A phone that abandons it also abandons a true change
+from the only validator that it reaches, and never connects again. A size in the header would be a new format, for a bug that costs only data.
 
 **The item's other floods.**
 

@@ -35,5 +35,8 @@ exit, one of three, had dropped the request kept 30 outcomes for 17 to 142 slots
 **Cost.** A payment that meets three losses in a row waits about two more slots. A middle's key shows the pinned exit, and so which packet of a pair is the probe, until one probe is answered. An entry that uses this
 with a third of the middles held the last of 12 phones for 76, 91 and 140 slots in three runs, not 36. With a third of the exits too, 108 phones in nine runs all had their answer within 216 slots.
 
+**An attempt against that cost.** The probe's exit was pinned too, and each pair chose at random which of the two exits took the request. `TestKnownIssueEntryWithMiddleKeysHoldsAPhoneBeyondItsBound` still failed, at its eighth phone.
+No probe tried a new exit any more, so `TestFailedExitDoesNotStallRequests` failed too, with a request that had no answer after 60 slots. The change was dropped.
+
 **Tests.** `history.TestWithheldRepliesDoNotLinkOnePayment`, `connection.TestEntryAndExitsCannotWithholdAnOutcome` and `TestUnansweredRequestReachesFewExitsAndOneRecipientPerLayer` fail without the fix. The last replaces a test
 that demanded fresh exits; `TestFailedExitDoesNotStallRequests` now covers that stall.
