@@ -23,9 +23,6 @@ import (
 	"github.com/bilvana/mixledger/internal/wallet/connection"
 )
 
-// loadCallbackDelay lets the caller of Open store the Client before the callbacks for the changes of loading.
-const loadCallbackDelay = time.Second
-
 // Client is one wallet and its connection. It is safe for concurrent use, and has no goroutine while idle.
 type Client struct {
 	wallet     *wallet
@@ -49,20 +46,17 @@ func Open(config Config) (*Client, error) {
 	w.link = walletLink{opened}
 	w.mutex.Lock()
 	defer w.unlock()
-	w.isNotifying = true // No callback runs if Open fails.
 	if err := w.load(records); err != nil {
 		return nil, err
 	}
 	if err := w.loadForkRecord(records[forkKey]); err != nil {
 		return nil, err
 	}
+	w.notifications = nil // The caller has no Client yet.
 	if !config.Offline {
 		if err := opened.Start(); err != nil {
 			return nil, fmt.Errorf("client: %w", err)
 		}
-	}
-	if w.isNotifying = len(w.notifications) > 0; w.isNotifying {
-		time.AfterFunc(loadCallbackDelay, w.runCallbacks)
 	}
 	w.armDeadline()
 	return &Client{wallet: w, connection: opened}, nil

@@ -44,7 +44,7 @@ type Config struct {
 	ListenFallback ListenFunc
 	// OnUpdate receives a payment after each durable change of a row, in order. It runs on a goroutine of its own
 	// and may call the Client, but later callbacks wait for it. A change may be reported after the call that made it,
-	// or Close, has returned. A payment that is StatusUnconfirmed at Open is reported a second later.
+	// or Close, has returned. A payment that is StatusUnconfirmed at Open is reported a second later, if it still is.
 	OnUpdate func(Payment)
 	// OnAccountUpdate is called like OnUpdate after each newer account proof.
 	OnAccountUpdate func(Balance)

@@ -2,10 +2,14 @@ package client
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/gridtimer"
 )
+
+// loadReportDelay lets the caller of Open store the Client before the first callback.
+const loadReportDelay = time.Second
 
 // deadline is the time from which StatusUnconfirmed counts, for a payment or a carried code. It expires by whichever
 // clock is first: the monotonic one stops while the device is suspended, and the wall clock can be set back.
@@ -24,6 +28,22 @@ type deadlineQueue struct {
 func (w *wallet) addDeadline(age time.Duration, expire func()) {
 	age = max(age, 0)
 	w.deadlines.pending = append(w.deadlines.pending, deadline{time.Now().Add(-age), readWallClock(w.config).Add(-age), expire})
+}
+
+// expireLoadedDeadlines expires the deadlines that have passed, and repeats that after loadReportDelay, because Open
+// discards the callbacks of loading. The repeat reports only an item that is still open.
+func (w *wallet) expireLoadedDeadlines() {
+	queue := &w.deadlines
+	loaded := slices.Clone(queue.pending)
+	w.expireDeadlines()
+	for _, expired := range loaded[:len(loaded)-len(queue.pending)] {
+		w.addDeadline(w.link.GetParameters().UnconfirmedAfter-loadReportDelay, expired.expire)
+	}
+	queue.sortPending()
+}
+
+func (q *deadlineQueue) sortPending() {
+	slices.SortStableFunc(q.pending, func(a, b deadline) int { return a.startedAt.Compare(b.startedAt) })
 }
 
 // armDeadline starts the timer for the earliest deadline, unless it is running.

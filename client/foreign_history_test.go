@@ -224,7 +224,7 @@ func TestDeadlineThatPassedWhileClosedIsReportedAfterOpen(t *testing.T) {
 		phone.pay("bread", newOutput(1, 1))
 		n.Require(phone.Close())
 		time.Sleep(2 * time.Minute)
-		phone.start()
+		phone.start().start() // The first session ends before its report.
 		time.Sleep(slotLength)
 		if statuses := phone.listStatuses("bread"); !slices.Equal(statuses, []Status{StatusQueued, StatusUnconfirmed}) {
 			n.t.Errorf("OnUpdate reported %v, expected queued and unconfirmed", statuses)

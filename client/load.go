@@ -63,13 +63,13 @@ func (w *wallet) load(records map[string][]byte) error {
 	}
 	w.book.AddFingerprints(l.fingerprints)
 	w.loadOnlineTime()
-	w.expireDeadlines()
+	w.expireLoadedDeadlines()
 	return w.commit()
 }
 
 func (w *wallet) deriveVolatileState() {
 	account := &w.account
-	slices.SortStableFunc(w.deadlines.pending, func(a, b deadline) int { return a.startedAt.Compare(b.startedAt) })
+	w.deadlines.sortPending()
 	w.packets.turn, w.outbox.NextGroup = w.packets.storedTurn, w.packets.storedTurn.NextGroup
 	viewKey, found := strings.CutPrefix(string(account.ViewKey), string(w.key[ed25519.SeedSize:]))
 	if found && len(viewKey) == len(ledger.ViewKey{}) {

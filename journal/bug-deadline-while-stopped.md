@@ -2,10 +2,14 @@
 
 **Found by** a language-model tester, by reading.
 
-**How it showed.** An app that follows `OnUpdate` kept showing a payment as queued or sent after a restart, although `GetPayment` said `unconfirmed`. The same held for carried codes, and for an order that loading held.
+**How it showed.** An app that follows `OnUpdate` kept showing a payment as queued or sent after a restart, although `GetPayment` said `unconfirmed`. The same held for carried codes.
 
 **Cause.** `Open` discarded the callbacks of loading, because its caller had no `Client` yet.
 
-**Fix.** They run a second after `Open`, before any later one. **Cost.** Each `Open` reports an unconfirmed payment again.
+**Fix.** Those deadlines expire again a second after `Open`, and report the payment's state at that time.
+
+**What failed first.** Delaying the discarded callbacks by a second reported a payment as unconfirmed after a receipt had confirmed it (`TestRandomOperations`, seed 102).
+
+**Cost.** Each `Open` reports an unconfirmed payment again.
 
 **Test.** `TestDeadlineThatPassedWhileClosedIsReportedAfterOpen`.
