@@ -17,7 +17,7 @@ changes with the resumed chain.
 **Options.** Letting every restart abandon other chains would hide the fork that restored approvers cause. A flag in the restart block would split the votes of approvers who
 disagree on it, and change the format.
 
-**Cost.** 33 to 40 B in each `Status` and `Probe` of a resumed chain, and 1 B otherwise.
+**Cost.** 33 to 40 B in each `Status` and `Probe` of a resumed chain.
 
 **Tests.** `TestLateMemberOfAnAbandonedChainStopsNobodyAfterASecondRestart`, `TestLateMemberOfAnAbandonedChainStopsNoValidatorWithoutAnApproval`,
 `TestClaimOfLessThanAThirdAbandonsNoChain`, `TestForkAfterAResumedChainStillStopsAValidator`.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
@@ -94,7 +95,7 @@ func (c *Client) isDecodingDeferred(d *download) bool {
 // contradictsCommonOffer reports whether a third of the stake has offered another content for the complete snapshot d.
 func (c *Client) contradictsCommonOffer(d *download) bool {
 	offer, found := c.findCommonOffer(d)
-	if !found {
+	if !found || offer.ContentHash == (chain.Hash{}) {
 		return false
 	}
 	contentHash, err := hashContent(io.NewSectionReader(d.file, 0, int64(d.size)))

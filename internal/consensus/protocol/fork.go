@@ -52,16 +52,19 @@ type ResumedChain struct {
 	RestartBlock  chain.Hash
 }
 
-func (c ResumedChain) appendTo(buffer []byte) []byte {
-	if buffer = binary.AppendUvarint(buffer, c.RestartHeight); c.RestartHeight == 0 {
+// appendTrailer appends nothing for the zero value, so it must end the message.
+func (c ResumedChain) appendTrailer(buffer []byte) []byte {
+	if c.RestartHeight == 0 {
 		return buffer
 	}
-	return append(buffer, c.RestartBlock[:]...)
+	return append(binary.AppendUvarint(buffer, c.RestartHeight), c.RestartBlock[:]...)
 }
 
-func readResumedChain(reader *wire.Reader) (c ResumedChain) {
-	if c.RestartHeight = reader.Bounded(maxHeight); c.RestartHeight > 0 {
-		c.RestartBlock = chain.ReadHash(reader)
+func readResumedTrailer(reader *wire.Reader) (c ResumedChain) {
+	if reader.Len() > 0 {
+		if c = (ResumedChain{reader.Bounded(maxHeight), chain.ReadHash(reader)}); c.RestartHeight == 0 {
+			reader.Fail("resumed chain has restart height 0")
+		}
 	}
 	return c
 }

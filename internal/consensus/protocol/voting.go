@@ -91,24 +91,8 @@ type SnapshotOffer struct {
 	Height      uint64
 	Size        int
 	RosterEpoch uint32
-	// ContentHash is the SHA-256 of the content. It is encoded only if Height is not 0.
+	// ContentHash is the SHA-256 of the content, or zero if it is unknown.
 	ContentHash chain.Hash
-}
-
-func (o SnapshotOffer) appendTo(buffer []byte) []byte {
-	buffer = binary.BigEndian.AppendUint32(appendInteger(binary.AppendUvarint(buffer, o.Height), o.Size), o.RosterEpoch)
-	if o.Height == 0 {
-		return buffer
-	}
-	return append(buffer, o.ContentHash[:]...)
-}
-
-func readSnapshotOffer(reader *wire.Reader) SnapshotOffer {
-	offer := SnapshotOffer{Height: reader.Bounded(maxHeight), Size: readInteger(reader, MaxSnapshotSize), RosterEpoch: reader.Uint32()}
-	if offer.Height > 0 {
-		offer.ContentHash = chain.ReadHash(reader)
-	}
-	return offer
 }
 
 // Status is the slow path of voting and the trigger of catch-up. Its Position
@@ -133,18 +117,30 @@ func (*Status) GetKind() Kind { return KindStatus }
 func (s *Status) appendTo(buffer []byte) []byte {
 	buffer = appendInteger(s.appendPosition(buffer), int(s.Step))
 	buffer = wire.AppendBool(wire.AppendBool(buffer, s.Voting), s.Reply)
-	buffer = s.Snapshot.appendTo(buffer)
+	buffer = appendInteger(binary.AppendUvarint(buffer, s.Snapshot.Height), s.Snapshot.Size)
+	buffer = binary.BigEndian.AppendUint32(buffer, s.Snapshot.RosterEpoch)
 	buffer = wire.AppendList(wire.AppendList(buffer, s.Votes), s.Certificates)
-	return s.Resumed.appendTo(binary.BigEndian.AppendUint64(buffer, uint64(s.UnixMilliseconds)))
+	if buffer = binary.BigEndian.AppendUint64(buffer, uint64(s.UnixMilliseconds)); !s.hasTrailer() {
+		return buffer
+	}
+	return s.Resumed.appendTrailer(append(buffer, s.Snapshot.ContentHash[:]...))
+}
+
+func (s *Status) hasTrailer() bool {
+	return s.Snapshot.ContentHash != chain.Hash{} || s.Resumed.RestartHeight > 0
 }
 
 func (s *Status) readFrom(reader *wire.Reader) {
 	*s = Status{
 		Position: readPosition(reader), Step: tendermint.Step(readInteger(reader, int(tendermint.StepPrecommit))),
 		Voting: reader.Bool(), Reply: reader.Bool(),
-		Snapshot:     readSnapshotOffer(reader),
+		Snapshot:     SnapshotOffer{Height: reader.Bounded(maxHeight), Size: readInteger(reader, MaxSnapshotSize), RosterEpoch: reader.Uint32()},
 		Votes:        wire.ReadList(reader, maxStatusVotes, readVote),
 		Certificates: wire.ReadList(reader, maxStatusCertificates, readCertificate),
 	}
-	s.UnixMilliseconds, s.Resumed = int64(reader.Uint64()), readResumedChain(reader)
+	if s.UnixMilliseconds = int64(reader.Uint64()); reader.Len() > 0 {
+		if s.Snapshot.ContentHash, s.Resumed = chain.ReadHash(reader), readResumedTrailer(reader); !s.hasTrailer() {
+			reader.Fail("status has an empty trailer")
+		}
+	}
 }
