@@ -220,7 +220,7 @@ func TestStartAndUpgradeOfAnEarlierDirectoryMarkNoCopy(t *testing.T) {
 	if delayFileTimes(t, "signing.1", time.Hour, false); DetectCopy(directory) {
 		t.Error("the directory counts as a copy after a start has rewritten its newer signing file")
 	}
-	requireFixtureStep(t, "adopt", adoptEarlierDirectory(directory, 7))
+	requireFixtureStep(t, "adopt", recordOrigin(directory, 7))
 	if delayFileTimes(t, "signing.", time.Hour, false); DetectCopy(directory) || readMinSigningHeight(directory) != 7 {
 		t.Errorf("after later votes DetectCopy is %v and the signing height is %d, expected false and 7", DetectCopy(directory), readMinSigningHeight(directory))
 	}

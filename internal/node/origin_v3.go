@@ -9,6 +9,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/consensus/signer"
 	"github.com/bilvana/mixledger/internal/storage/store"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
@@ -62,11 +63,24 @@ func readLastSlot(directory string) uint64 {
 	return proof.Header.Slot
 }
 
-// adoptEarlierDirectory gives a directory of an earlier release, which is no copy, its origin files before the votes of
-// the upgrade change the times of its signing files.
-func adoptEarlierDirectory(directory string, signingHeight uint64) error {
-	if _, err := os.Stat(filepath.Join(directory, originFile)); errors.Is(err, fs.ErrNotExist) {
-		return recordOrigin(directory, signingHeight)
+// lacksOriginFiles reports whether directory is as an earlier release has left it. It must stay so while its operator may
+// go back to that release, which would not replace originMarkerFile and so hide a later restore.
+func lacksOriginFiles(directory string) bool {
+	_, err := os.Stat(filepath.Join(directory, originFile))
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+// isEarlierDirectory reports whether the directory still gets no origin files. It runs on the replica's goroutine.
+func (n *Node) isEarlierDirectory() bool {
+	return n.chainState.Load().Directory.Roster.Format < chain.CurrentFormat && lacksOriginFiles(n.directory)
+}
+
+// adoptEarlierDirectory follows the approval of the upgrade, which is final, and whose votes change the times of the
+// signing files. It gives the directory its origin files, unless that is a copy or stale.
+func (n *Node) adoptEarlierDirectory() error {
+	status := n.replica.GetStatus()
+	if !n.isEarlierDirectory() || n.isCopy && status.Disk != protocol.DiskTrusted.String() || status.Disk == protocol.DiskStale.String() {
+		return nil
 	}
-	return nil
+	return recordOrigin(n.directory, status.SigningHeight)
 }

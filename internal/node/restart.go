@@ -56,7 +56,11 @@ func (n *Node) approveRestart(request *http.Request) error {
 	}
 	done := make(chan error, 1)
 	err := n.callReplica(request.Context(), func(now time.Time) {
-		done <- approve(now, arguments.Height)
+		err := approve(now, arguments.Height)
+		if err == nil {
+			err = n.adoptEarlierDirectory()
+		}
+		done <- err
 	})
 	if err != nil {
 		return err
