@@ -87,7 +87,7 @@ ran the guide's `chown -R`; the recorded `keys/unused` exposes that (`TestBackup
 **Fix.** No tool can set a change time. A validator's write leaves it equal to the modification time, and the older signing file is written only by a vote, so soon after the
 last block's slot. Both files are older than that slot. Any other times mark a copy. A directory that passes gets its origin files when its operator approves the upgrade.
 I first wrote them at the first start. A language-model tester then went back to 0.3.0, which never replaces the marker, and a restore in place passed
-(`TestEarlierDirectoryGetsItsOriginFilesOnlyAtTheApproval`).
+(`TestEndToEndEarlierDirectoryGetsItsOriginFilesOnlyAtTheApproval`).
 
 **Cost.** Such a directory also counts as a copy after `chown`, `chmod` or a hard link between its last vote and that approval, with a clock that was over two slots and 15 s ahead, or if its
 chain had failed rounds for that long. Only if two-thirds of the stake is affected does the upgrade need `--disk-is-current`. `localnet` passes it.

@@ -190,7 +190,7 @@ func (s *Status) findProblem() string {
 		return "degraded: it loses mix packets on every path, so its phones leave; check its link"
 	}
 	if index := slices.IndexFunc(s.Layers[:], func(layer LayerStatus) bool { return layer.Live == 0 }); index >= 0 {
-		return fmt.Sprintf("payments stall: layer %d has no healthy mix", index+1)
+		return fmt.Sprintf("payments may stall: layer %d has no healthy mix", index+1)
 	}
 	if slices.ContainsFunc(s.Members, func(member MemberStatus) bool { return member.Name == s.Name && !member.Live }) {
 		return "not mixing: the other validators have left it out of the live set"

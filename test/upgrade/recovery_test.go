@@ -77,3 +77,28 @@ func TestEndToEndRecoveryAndParameterChange(t *testing.T) {
 		s.runCommand("verify %s", file)
 	}
 }
+
+// Validator d is upgraded first, beside three of the last release.
+func TestEndToEndEarlierDirectoryGetsItsOriginFilesOnlyAtTheApproval(t *testing.T) {
+	t.Parallel()
+	last := releases[len(releases)-1]
+	s := newSite(t, last.getExecutable)
+	s.startNetwork(last.parameters)
+	s.installRelease(getCurrentExecutable)
+	s.killProcesses("d")
+	s.startProcesses("node %s", "d")
+	isWaiting := func(status node.Status) bool {
+		return strings.Contains(status.Problem, "waiting for the upgrade") && status.Replica.Disk == "trusted"
+	}
+	height := s.waitForStatus("the wait for the upgrade", isWaiting, "d").Height
+	s.waitForStatus("two more blocks", func(status node.Status) bool { return status.Height > height+1 }, "d")
+	if _, err := os.Stat(s.getPath("d/keys/origin")); !errors.Is(err, os.ErrNotExist) {
+		t.Fatalf("before the approval keys/origin gives %v, expected ErrNotExist", err)
+	}
+	s.killProcesses("a")
+	s.startProcesses("node %s", "a")
+	s.waitForStatus("the halt", func(status node.Status) bool { return isWaiting(status) && status.IsHalted() }, "a", "d")
+	s.approveRestart("d")
+	_, err := os.Stat(s.getPath("d/keys/origin"))
+	s.requireNoError(err)
+}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -39,6 +40,12 @@ func (t *tip) getCertificate() *protocol.Certificate {
 		Vote:    chain.Vote{Type: chain.Precommit, Height: header.Height, Round: certificate.Round, Block: header.Hash()},
 		Signers: certificate.Signers, Signature: certificate.Signature,
 	}
+}
+
+// listRoutedExits returns the exits through which phones route: those in use, or all if none is.
+func (t *tip) listRoutedExits() chain.Bitmap {
+	exits := t.roster.GetLayerSet(chain.LayerExit)
+	return cmp.Or(exits.Intersect(t.roster.SelectMixes(t.directory.Live)), exits)
 }
 
 // scope is what every part that works on one height can read.

@@ -112,9 +112,9 @@ func (s *handoffSender) sendSupplements() {
 	}
 }
 
-// getDueTime lets a validator that is not an exit hand off early. It has no mix to drain, and no builder waits for it.
+// getDueTime lets a validator that is not a routed exit hand off early. It has no mix to drain, and no builder waits for it.
 func (s *handoffSender) getDueTime() time.Time {
-	if !s.peers.exits.Has(s.self) {
+	if !s.isRoutedExit() {
 		return s.schedule.getSlotStart().Add(s.parameters.HandoffOffset / 2)
 	}
 	// headStart keeps that order when the plan arrives after both times.
@@ -123,13 +123,18 @@ func (s *handoffSender) getDueTime() time.Time {
 	return gridtimer.Latest(s.schedule.getDelayedHandoffTime(delay), s.plannedAt.Add(headStart))
 }
 
+func (s *handoffSender) isRoutedExit() bool {
+	exits := s.listRoutedExits()
+	return exits.Has(s.self)
+}
+
 func (s *handoffSender) sendFragments(builder chain.ValidatorID, fragments []*protocol.Handoff) {
 	// maxProtectedSize leaves a backlog, or an office's large submission, to the congestion window.
 	const maxProtectedSize = 64 << 10
 	priority := PriorityProtected
 	if size := fragments[0].Size; size > maxProtectedSize {
 		priority = PriorityBulk
-	} else if size == 0 && !s.peers.exits.Has(s.self) && (builder != s.proposerID || !s.hasTransactions()) {
+	} else if size == 0 && !s.isRoutedExit() && (builder != s.proposerID || !s.hasTransactions()) {
 		return
 	}
 	for _, fragment := range fragments {

@@ -213,3 +213,56 @@ func TestSupplementReachesTheBlockOfExitsThatFailedAtTheirHandoff(t *testing.T) 
 	n.runBlocks(1)
 	n.requireTransactionCount(1)
 }
+
+// excludeExits has every validator report exits as degraded until they have left the live set, and delays their hand-offs.
+func (n *testNetwork) excludeExits(exits chain.Bitmap) {
+	for _, node := range n.nodes {
+		node.SetSuspects(n.now, chain.Bitmap{})
+		node.SetDegraded(n.now, exits)
+	}
+	n.runBlocks(3)
+	if live := n.nodes[0].store.directory.Live.Intersect(exits); live.Count() > 0 {
+		n.t.Fatalf("%d of the exits are live, expected none", live.Count())
+	}
+	n.filter = func(from, to chain.ValidatorID, message protocol.Message) bool {
+		kind := message.GetKind()
+		isDelayed := exits.Has(from) && (kind == protocol.KindHandoff || kind == protocol.KindActions)
+		if isDelayed {
+			n.scheduleDelivery(n.now.Add(100*time.Millisecond), from, to, protocol.Encode(message))
+		}
+		return !isDelayed
+	}
+}
+
+// requirePaymentInNextBlock submits a payment to node at offset into the next slot.
+func (n *testNetwork) requirePaymentInNextBlock(node *testNode, offset time.Duration) {
+	n.t.Helper()
+	before, _ := node.store.state.GetAccount(0)
+	n.scheduleEvent(n.getSlotTime(offset), func() { node.Submit(n.now, [][]byte{n.signPayment(0, 1)}) })
+	n.runBlocks(1)
+	if after, _ := node.store.state.GetAccount(0); after.Sent.Count != before.Sent.Count+1 {
+		n.t.Fatalf("block %d lacks the payment that validator %d held", node.getHeight(), node.id)
+	}
+}
+
+func TestExitThatIsNotInUseHandsOffInTime(t *testing.T) {
+	n := startNetwork(t, 9)
+	n.runBlocks(1)
+	var excluded chain.Bitmap
+	id := slices.Collect(n.nodes[0].peers.exits.All())[0]
+	excluded.Set(id)
+	n.excludeExits(excluded)
+	for range 4 {
+		n.requirePaymentInNextBlock(n.nodes[id], 0)
+	}
+}
+
+func TestBlocksAwaitEveryExitIfNoneIsLive(t *testing.T) {
+	n := startNetwork(t, 9)
+	n.runBlocks(1)
+	exits := n.nodes[0].peers.exits
+	n.excludeExits(exits)
+	for id := range exits.All() {
+		n.requirePaymentInNextBlock(n.nodes[id], n.genesis.Parameters.HandoffOffset*9/10)
+	}
+}

@@ -75,7 +75,11 @@ func (p *planner) computeMedianDelay() time.Duration {
 // isAwaitingCapacities waits for every member that delivers while that costs no time, and for a quorum a little longer.
 func (p *planner) isAwaitingCapacities() bool {
 	const planLeadPercent = 35 // of the hand-off offset
-	if p.peers.selectDelivering(p.directory.Live).Subtract(p.started) == (chain.Bitmap{}) {
+	awaited := p.peers.selectDelivering(p.directory.Live)
+	if exits := p.listRoutedExits(); awaited.Intersect(exits) == (chain.Bitmap{}) {
+		awaited = awaited.Union(p.peers.removeSuspects(exits)) // The degraded exits carry every payment.
+	}
+	if awaited.Subtract(p.started) == (chain.Bitmap{}) {
 		return false
 	}
 	timeout := capacityDelay
@@ -106,7 +110,7 @@ func (p *planner) createPlan() *protocol.Plan {
 	if p.isAwaitingCapacities() {
 		return nil
 	}
-	participants, exits := p.listParticipants(), p.peers.exits.Intersect(p.roster.SelectMixes(p.directory.Live))
+	participants, exits := p.listParticipants(), p.listRoutedExits()
 	plan := &protocol.Plan{
 		Ranges: []protocol.Range{{Builder: p.self}}, Paced: p.paced,
 		Exits:     cmp.Or(participants.Intersect(exits), p.started.Intersect(exits)),
