@@ -202,7 +202,10 @@ func (f *scanFlags) reportCarried(reply *wallet.Reply, carried *client.Carried) 
 	}
 	err := f.printCode(carried.ReceiptCode, result)
 	switch {
-	case !carried.Status.IsFinal() && (f.Wait > 0 || reply.Scan.Sale != nil):
+	case !carried.Status.IsFinal() && reply.Scan.Sale != nil:
+		return errors.Join(err, errors.New("no proof yet; the wallet keeps sending the code while it is connected. Follow the sale with "+
+			"mixledger wallet status. Repeating this command then prints the receipt, and calls the sale already paid"))
+	case !carried.Status.IsFinal() && f.Wait > 0:
 		return errors.Join(err, errors.New("no proof yet; the wallet keeps sending the code while it is connected, so repeat this command"))
 	case carried.Status.IsFinal() && !carried.IsQuery && !carried.IsCancel && carried.Status != client.StatusConfirmed:
 		return errors.Join(err, errors.New("the code moved no money"))
