@@ -109,10 +109,11 @@ func (s Snapshot) DescribeConnection() string {
 	}
 }
 
-// DescribeTokenExpiry returns a reminder during the last weeks of the device token, and otherwise nothing.
+// DescribeTokenExpiry returns a reminder from the last weeks of the device token on, and otherwise nothing.
 func (s Snapshot) DescribeTokenExpiry() string {
 	const reminderPeriod = 30 * 24 * time.Hour
-	if s.Health.NetworkTime.IsZero() || s.TokenExpiry.Sub(s.Health.NetworkTime) > reminderPeriod {
+	now := cmp.Or(s.Health.NetworkTime, time.Now()) // No entry tells its time to a phone with an expired token.
+	if s.TokenExpiry.IsZero() || s.TokenExpiry.Sub(now) > reminderPeriod {
 		return ""
 	}
 	return s.translate("token_expiry", s.TokenExpiry.UTC().Format(time.DateOnly))

@@ -149,3 +149,11 @@ func TestUserTextCannotControlTheTerminal(t *testing.T) {
 		t.Errorf("line = %q", line)
 	}
 }
+
+func TestTokenReminderOutlastsTheConnection(t *testing.T) {
+	for dayCount, isExpected := range map[int]bool{-1: true, 100: false} {
+		if reminder := (Snapshot{TokenExpiry: time.Now().AddDate(0, 0, dayCount)}).DescribeTokenExpiry(); (reminder != "") != isExpected {
+			t.Errorf("the reminder %d days before the expiry is %q", dayCount, reminder)
+		}
+	}
+}
