@@ -10,6 +10,9 @@
 **Fix.** The plan and the sender use one set, the exits through which phones route. Those are awaited, and every other validator hands off early. The status
 of a layer without a healthy mix now says `payments may stall`, since its degraded mixes still carry them.
 
+**Failed first.** The proposer still made its plan before a degraded exit's `Capacity` had arrived, so payments stayed stalled on real processes. It now waits for those
+if no other exit delivers. The tester's four payments then took 9 to 19 s.
+
 **Cost.** A payment that a phone with an old header sends through an excluded exit waits for the next block. While no exit is live, blocks wait for the degraded ones.
 
 **Tests.** `TestExitThatIsNotInUseHandsOffInTime`, `TestBlocksAwaitEveryExitIfNoneIsLive`.
