@@ -22,3 +22,5 @@ knows a roster that holds it. `TestMemberThatHasNotReachedItsAdmissionIsNotSafeT
 block stop. A removed validator now sends the phones' status request, and waits until a third of the latest roster claims a height above the transition. One of them is
 honest, so a quorum of that roster has voted there, and has stored the block. A claim of the transition's own height would not do, since a validator reports a block before
 it writes it. **Cost:** while the new roster is halted right after the change, no outsider is safe to stop. `TestRemovedValidatorWaitsUntilItsSuccessorsHoldTheBlock`.
+
+**A removed validator said `waiting to join`** until its key was erased (seen by a language-model tester). Any key that an earlier roster held now says `removed`. `TestRemovedValidatorErasesItsVoteKey`.

@@ -141,7 +141,7 @@ func (s *Status) findProblem() string {
 	switch {
 	case s.KeyErased:
 		return "removed: its vote key is erased"
-	case s.Removed:
+	case s.Removed || s.isRetired:
 		return fmt.Sprintf("removed: not a member of roster epoch %d", s.LatestRosterEpoch)
 	case s.Replica.Forked:
 		return "halted: the chain has forked; keep every data directory, and see \"After a fork\" in the operator guide"

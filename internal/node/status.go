@@ -33,6 +33,7 @@ type Status struct {
 	LatestRosterEpoch uint32 `json:"latest_roster_epoch"`
 	Removed           bool   `json:"removed,omitempty"`
 	isInLatestRoster  bool
+	isRetired         bool // see Node.isRetired
 	// KeyErased reports that the validator has erased its vote key after its removal.
 	KeyErased bool `json:"key_erased,omitempty"`
 	// HandoverPending reports that the validator is outside the latest roster, and may hold the only copy of the block
@@ -131,6 +132,7 @@ func (n *Node) GetStatus() Status {
 	latest := n.links.Load().Latest
 	_, status.isInLatestRoster = latest.FindVoteKey(n.signer.PublicKey())
 	status.LatestRosterEpoch, status.Removed = latest.Epoch, status.Name != "" && latest.Epoch > roster.Epoch && !status.isInLatestRoster
+	status.isRetired = n.isRetired(latest, n.signer.PublicKey())
 	status.KeyErased = n.signer.privateKey.Load() == nil
 	status.Members, status.Condition = n.listMembers(state.Directory, state.Self, replicaStatus)
 	applyLinkReports(status.Members, n.linkReports.listReports(roster))

@@ -79,7 +79,11 @@ func TestRemovedValidatorErasesItsVoteKey(t *testing.T) {
 	Run(t, 4, func(t *testing.T, n *Network) {
 		removed := n.Genesis.Members[3]
 		n.submitChange(chain.RosterChange{Remove: []string{removed.Name}})
-		time.Sleep(3 * time.Minute)
+		time.Sleep(30 * time.Second)
+		if problem := n.GetStatus(3).Problem; !strings.HasPrefix(problem, "removed: not a member") {
+			t.Fatalf("before the erasure the problem is %q, expected the removal", problem)
+		}
+		time.Sleep(150 * time.Second)
 		for index, expected := range []error{nil, nil, nil, node.ErrKeyErased} {
 			if _, err := node.LoadVoteKey(n.Validators[index].Directory); !errors.Is(err, expected) {
 				t.Fatalf("validator %d: LoadVoteKey returned %v, expected %v", index, err, expected)
