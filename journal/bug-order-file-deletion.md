@@ -2,7 +2,7 @@
 
 **Found by** a language model's run of `promise-check.toml` at 008f56f. The fix of [the records' memory](bug-order-record-memory.md) had caused it.
 
-**How it showed.** Of 110 killed validators, 38 logged their start 80 to 210 s after they were started again. The processors were half idle, and the rest of
+**How it showed.** Of 110 killed validators, 38 logged their start about 90 to 210 s after they were started again. The processors were half idle, and the rest of
 their time was spent waiting for the disk. Blocks stopped for up to 105 s. Stopping the 240 validators took nine minutes.
 
 **Cause.** The order file is sparse, and each account with 16 payments had its own page in it: 105 MB in 21,000 extents. A start and a stop each deleted it.
