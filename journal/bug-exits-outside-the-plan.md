@@ -13,6 +13,9 @@ of a layer without a healthy mix now says `payments may stall`, since its degrad
 **Failed first.** The proposer still made its plan before a degraded exit's `Capacity` had arrived, so payments stayed stalled on real processes. It now waits for those
 if no other exit delivers. The tester's four payments then took 9 to 19 s.
 
+With one dead and one degraded exit, half of the packets still went to the dead one. Validators now do not exclude
+the degraded members of a layer without a healthy one. Its four payments then took 9 s each.
+
 **Cost.** A payment that a phone with an old header sends through an excluded exit waits for the next block. While no exit is live, blocks wait for the degraded ones.
 
-**Tests.** `TestExitThatIsNotInUseHandsOffInTime`, `TestBlocksAwaitEveryExitIfNoneIsLive`.
+**Tests.** `TestExitThatIsNotInUseHandsOffInTime`, `TestBlocksAwaitEveryExitIfNoneIsLive`, `TestLastRunningMemberOfALayerStaysInUse`.

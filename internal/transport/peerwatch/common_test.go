@@ -1,7 +1,10 @@
 package peerwatch
 
 import (
+	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/chain/chaintest"
@@ -15,8 +18,29 @@ func TestOverloadedLayerKeepsItsMembers(t *testing.T) {
 		if isExcluded {
 			expected = degraded
 		}
-		if actual := removeCommonFaults(roster, degraded); actual != expected {
+		if actual := removeCommonFaults(roster, degraded, chain.Bitmap{}); actual != expected {
 			t.Errorf("with %d of 20 entries degraded, %v are suspected, expected %v", entryCount, actual, expected)
 		}
 	}
+}
+
+func TestLastRunningMemberOfALayerStaysInUse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes := startNodes(t, make([]time.Duration, 6)...)
+		roster := nodes[0].roster
+		exits := slices.Collect(roster.GetLayerSet(chain.LayerExit).All())
+		observer := nodes[slices.Collect(roster.GetLayerSet(chain.LayerEntry).All())[0]]
+		time.Sleep(20 * time.Second)
+		nodes[exits[0]].extraDelay.Store(int64(time.Second))
+		// The other exit stops in the second step.
+		for step, expected := range []bool{true, false} {
+			nodes[exits[1]].down.Store(step == 1)
+			time.Sleep(40 * time.Second)
+			verdict := observer.GetVerdict()
+			if verdict.Degraded.Has(exits[0]) != expected || verdict.Conditions[exits[0]] == Healthy || verdict.Unavailable.Has(exits[1]) == expected {
+				t.Errorf("step %d: the slow exit has the condition %q, and the suspects are %v; expected it among them: %v",
+					step, verdict.Conditions[exits[0]], slices.Collect(verdict.GetSuspects().All()), expected)
+			}
+		}
+	})
 }

@@ -159,7 +159,7 @@ func (w *Watcher) buildVerdict() *Verdict {
 			verdict.Conditions[w.self] = Lagging
 		}
 	}
-	verdict.Degraded = removeCommonFaults(w.roster, verdict.Degraded)
+	verdict.Degraded = removeCommonFaults(w.roster, verdict.Degraded, verdict.Unavailable)
 	if verdict.HasFaultyLink {
 		verdict.Unavailable, verdict.Degraded = chain.Bitmap{}, chain.Bitmap{}
 	}
@@ -167,15 +167,17 @@ func (w *Watcher) buildVerdict() *Verdict {
 }
 
 // removeCommonFaults returns degraded without the members whose fault most of the stake, or over a third of their
-// layer, shares. Its cause is then probably the load, and excluding them would overload the rest.
-func removeCommonFaults(roster *chain.Roster, degraded chain.Bitmap) chain.Bitmap {
+// layer, shares. Its cause is then probably the load, and excluding them would overload the rest. It also omits
+// those of a layer without a healthy member, since routes would otherwise use its unavailable ones as well.
+func removeCommonFaults(roster *chain.Roster, degraded, unavailable chain.Bitmap) chain.Bitmap {
 	const minCommonCount = 5 // Fewer faults can coincide.
 	if 2*roster.SumStake(degraded) > roster.TotalStake() {
 		return chain.Bitmap{}
 	}
 	for layer := chain.LayerEntry; layer <= chain.LayerExit; layer++ {
 		members := roster.GetLayerSet(layer)
-		if count := degraded.Intersect(members).Count(); count >= minCommonCount && 3*count > members.Count() {
+		count := degraded.Intersect(members).Count()
+		if count >= minCommonCount && 3*count > members.Count() || count == members.Subtract(unavailable).Count() {
 			degraded = degraded.Subtract(members)
 		}
 	}
