@@ -218,7 +218,11 @@ func TestResolvedListSkipsTheRowsThatItsKeyHasPaid(t *testing.T) {
 					phone = n.restoreFromPhrase(0).readHistory()
 					_, err := phone.Pay(Order{Key: "week", Outputs: edited, HasRandomKey: true})
 					n.Require(err)
-					phone.payHeldAgain("week")
+					if name == "repeated" { // One account has a second row.
+						phone.payAllHeld("week")
+					} else {
+						phone.payHeldAgain("week")
+					}
 					phone.waitForStatus("week", StatusConfirmed, recoveryTimeout)
 					n.ExpectSpent(0, 1000+map[string]uint64{"replaced": 5, "inserted": 1 << 8, "repeated": 5}[name])
 				}
@@ -332,6 +336,15 @@ func TestOwnPaymentsDoNotStarveAList(t *testing.T) {
 	})
 }
 
+// payListAndAllHeld is payListAndResolve with PayAllHeld.
+func (p *testPhone) payListAndAllHeld(outputs []Output) {
+	_, err := p.Pay(Order{Key: "week", Outputs: outputs, HasRandomKey: true})
+	p.n.Require(err)
+	p.payAllHeld("week")
+	p.waitForStatus("week", StatusConfirmed, recoveryTimeout)
+	p.n.Require(p.Close())
+}
+
 func (p *testPhone) payListAndResolve(outputs []Output) {
 	_, err := p.Pay(Order{Key: "week", Outputs: outputs, HasRandomKey: true})
 	p.n.Require(err)
@@ -399,8 +412,8 @@ func TestResumedListSkipsTheRowsThatAnotherCopyPaidFromASortedFile(t *testing.T)
 			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 				original := n.connectPhone(0, lossless)
 				original.payFirstPartAndClose(rows)
-				n.restoreFromPhrase(0).readHistory().payListAndResolve(edited)
-				original.start().payHeldAgain("week")
+				n.restoreFromPhrase(0).readHistory().payListAndAllHeld(edited)
+				original.start().payAllHeld("week")
 				original.waitForStatus("week", StatusConfirmed, recoveryTimeout)
 				n.ExpectSpent(0, 200*5+200*6)
 			})
@@ -430,7 +443,7 @@ func TestResolvedListPaysTheRowsOfTheWeekBefore(t *testing.T) {
 		lost, rows := n.connectPhone(0, lossless), buildList(200, 5)
 		lost.payAndConfirm("week before", rows...)
 		lost.payFirstPartAndClose(rows)
-		n.restoreFromPhrase(0).payListAndResolve(rows[1:])
+		n.restoreFromPhrase(0).payListAndAllHeld(rows[1:])
 		n.ExpectSpent(0, 2*200*5)
 	})
 }
@@ -462,51 +475,4 @@ func TestResolvedListSkipsAnAccountThatItsKeyPaidAnotherAmount(t *testing.T) {
 		n.restoreFromPhrase(0).payListAndResolve([]Output{newOutput(10, 75), newOutput(11, 1), newOutput(12, 2)})
 		n.ExpectSpent(0, 60)
 	})
-}
-
-// payListUnderANewKey pays outputs as the page does, and resolves them.
-func (p *testPhone) payListUnderANewKey(key string, outputs []Output) {
-	_, err := p.Pay(Order{Key: key, Outputs: outputs, HasRandomKey: true, IsKeyNew: true, IsRepeat: true})
-	p.n.Require(err)
-	p.payHeldAgain(key)
-	p.waitForStatus(key, StatusConfirmed, recoveryTimeout)
-}
-
-// The lost phone has paid one week and begun the second. No tag relates its parts to the new phone's lists.
-func TestResolvedListContinuesAnInterruptedOneOfAnyKey(t *testing.T) {
-	for _, isKeyReplaced := range []bool{false, true} {
-		t.Run(fmt.Sprint("key replaced ", isKeyReplaced), func(t *testing.T) {
-			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-				lost, rows := n.connectPhone(0, lossless), buildList(200, 5)
-				lost.payAndConfirm("week before", rows...)
-				lost.payFirstPartAndClose(rows)
-				var phone *testPhone
-				if isKeyReplaced {
-					phone = n.replaceKey()
-					phone.payListAndResolve(rows)
-					phone.restoreOnline(new(MemoryStore)).payListAndResolve(rows)
-				} else {
-					phone = n.restoreFromPhrase(0)
-					phone.payListUnderANewKey("random-1", rows)
-				}
-				n.ExpectSpent(0, 2*200*5)
-				phone.start().payListUnderANewKey("random-2", rows)
-				n.ExpectSpent(0, 3*200*5)
-			})
-		})
-	}
-}
-
-func TestResolvedListOfTheNextWeekIsPaidWhole(t *testing.T) {
-	for _, rowCount := range []int{150, 151, 245} {
-		t.Run(fmt.Sprint(rowCount), func(t *testing.T) {
-			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-				lost := n.connectPhone(0, lossless)
-				lost.payAndConfirm("week before", buildList(150, 5)...)
-				n.Require(lost.Close())
-				n.restoreFromPhrase(0).payListUnderANewKey("random", buildList(rowCount, 5))
-				n.ExpectSpent(0, uint64(150+rowCount)*5)
-			})
-		})
-	}
 }

@@ -39,12 +39,13 @@ func TestKnownIssueKeyPaysAnotherRecipientAfterAKeyReplacement(t *testing.T) {
 	})
 }
 
-func TestKnownIssueEditedListDoesNotContinueAnInterruptedOneOfAnotherKey(t *testing.T) {
+func TestKnownIssueInterruptedLaterWeekOfAnotherKeyIsNotFinished(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-		rows := buildList(200, 5)
-		n.connectPhone(0, lossless).payFirstPartAndClose(rows)
-		n.restoreFromPhrase(0).payListUnderANewKey("random", rows[1:])
-		knownissue.ExpectFailure(n.t, n.checkSpent(200*5, uint64(len(n.ListExecuted(0)[0].Outputs)+199)*5))
+		lost, rows := n.connectPhone(0, lossless), buildList(200, 5)
+		lost.payAndConfirm("week before", rows...)
+		lost.payFirstPartAndClose(rows)
+		n.restoreFromPhrase(0).enterList("random", rows).payHeldAgain("random")
+		knownissue.ExpectFailure(n.t, n.checkSpent(2*200*5, uint64(len(n.ListExecuted(0)[0].Outputs)+200)*5))
 	})
 }
 

@@ -184,9 +184,23 @@ func (c *Client) SendDirectly(key string) (Payment, error) {
 // ResolveHeld ends StatusHeld, once the user has checked the balance or asked the recipients. With payAgain
 // the held rows are queued, or signed if the order came from SignCode, and otherwise they become StatusDismissed.
 // Rows that another copy is proven to have executed under the same key get that outcome, and are not paid again, also
-// if the other rows differ. Any other row whose account it has paid since the list began is dismissed.
+// if the other rows differ. Any other row whose account it has paid since the key's first use is dismissed.
+// In a list outside a payout, every remaining row whose account another copy has ever paid is held again.
 // It returns ErrPartlyHeld while other rows await an outcome, because those may yet be held too.
 func (c *Client) ResolveHeld(key string, payAgain bool) (Payment, error) {
+	if payAgain {
+		return c.resolveHeld(key, orderbook.DecisionPay)
+	}
+	return c.resolveHeld(key, orderbook.DecisionDismiss)
+}
+
+// PayAllHeld is ResolveHeld with payAgain, but also pays the accounts that other copies have paid, as a new week's list
+// must. If another copy has paid part of this very list under another key, those rows are paid twice.
+func (c *Client) PayAllHeld(key string) (Payment, error) {
+	return c.resolveHeld(key, orderbook.DecisionPayAll)
+}
+
+func (c *Client) resolveHeld(key string, decision orderbook.Decision) (Payment, error) {
 	book := c.wallet.book
 	return c.wallet.changePayment(key, func(target *orderbook.Order) error {
 		if !target.HasRow(orderbook.StatusHeld) {
@@ -196,7 +210,7 @@ func (c *Client) ResolveHeld(key string, payAgain bool) (Payment, error) {
 			return ErrPartlyHeld
 		}
 		c.wallet.stageAccount()
-		book.ResolveHeld(target, payAgain)
+		book.ResolveHeld(target, decision)
 		if target.NeedsCode() {
 			book.SignCode(target)
 		}

@@ -38,6 +38,11 @@ func (w *Wallet) ResolveHeld(idempotencyKey string, payAgain bool) (string, erro
 	return encodeResult(callSession(w, false, func(s *wallet.Session) (client.Payment, error) { return s.Client.ResolveHeld(idempotencyKey, payAgain) }))
 }
 
+// PayAllHeld also pays those held rows of a list whose accounts other copies have paid, which ResolveHeld leaves held.
+func (w *Wallet) PayAllHeld(idempotencyKey string) (string, error) {
+	return encodeResult(callSession(w, false, func(s *wallet.Session) (client.Payment, error) { return s.Client.PayAllHeld(idempotencyKey) }))
+}
+
 // GetPayment returns one client.Payment as JSON.
 func (w *Wallet) GetPayment(idempotencyKey string) (string, error) {
 	return encodeResult(callSession(w, false, func(s *wallet.Session) (client.Payment, error) { return s.Client.GetPayment(idempotencyKey) }))

@@ -58,6 +58,10 @@ func (f *paymentFlags) followPayment(ctx context.Context, command wallet.Command
 		isExpected = summary.Status == expected
 	}
 	switch {
+	case summary.IsHeldList():
+		return errors.Join(fmt.Errorf("the held rows may have been paid; mixledger wallet status %[1]s lists them. Run mixledger wallet resolve %[1]s "+
+			"with pay, which pays only accounts that no other copy has ever paid and holds the rest again; with dismiss; or, "+
+			"if no other copy has paid any held row of this list, as in a new week, with pay-all", wallet.QuoteText(summary.Key)), err)
 	case summary.Status == client.StatusHeld:
 		return errors.Join(newHeldError(summary.Key), err)
 	case !summary.Status.IsFinal() && f.Wait > 0 && !summary.LeavesAt.IsZero():
@@ -281,12 +285,15 @@ func (c *walletRetryCommand) Run(ctx context.Context) error {
 
 type walletResolveCommand struct {
 	paymentArguments
-	Decision string `arg:"" enum:"pay,dismiss" help:"pay if the recipient does not have the money, and otherwise dismiss."`
+	Decision string `arg:"" enum:"pay,pay-all,dismiss" help:"pay if the recipient does not have the money, and otherwise dismiss. In a list, pay skips every account that another copy has ever paid, and pay-all pays those again."`
 }
 
 func (c *walletResolveCommand) Run(ctx context.Context) error {
-	if c.Decision == "pay" {
+	switch c.Decision {
+	case "pay":
 		return c.followPayment(ctx, wallet.Command{Action: wallet.ActionPayAgain, Key: c.ID}, client.StatusConfirmed)
+	case "pay-all":
+		return c.followPayment(ctx, wallet.Command{Action: wallet.ActionPayAll, Key: c.ID}, client.StatusConfirmed)
 	}
 	return c.followPayment(ctx, wallet.Command{Action: wallet.ActionDismiss, Key: c.ID}, client.StatusDismissed)
 }

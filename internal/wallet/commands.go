@@ -27,6 +27,7 @@ const (
 	ActionSignCancelCode    Action = "sign_cancel_code"   // Key
 	ActionSend              Action = "send"               // Key
 	ActionPayAgain          Action = "pay_again"          // Key of a held payment
+	ActionPayAll            Action = "pay_all"            // Key of a held payment
 	ActionDismiss           Action = "dismiss"            // Key of a held payment
 	ActionPrepareRetry      Action = "prepare_retry"      // Key, and the payout name in Text
 	ActionPrepareCorrection Action = "prepare_correction" // Order
@@ -125,6 +126,8 @@ func (s *Session) executeCommand(command Command) (reply Reply, err error) {
 		reply.Payment, err = s.SendDirectly(command.Key)
 	case ActionPayAgain, ActionDismiss:
 		reply.Payment, err = s.Client.ResolveHeld(command.Key, command.Action == ActionPayAgain)
+	case ActionPayAll:
+		reply.Payment, err = s.Client.PayAllHeld(command.Key)
 	case ActionPrepareRetry:
 		reply.Order, err = s.PrepareRetry(command.Key, command.Text)
 	case ActionPrepareCorrection:

@@ -351,8 +351,14 @@ func TestBackupSignsNoCodeForACorrectionThatItsOriginalHasPaid(t *testing.T) {
 					waitForOutcome(n, backup, must(backup.SendDirectly(payment.Key)).Key)
 				}
 				requireSpent(t, n, backup, 30)
-				if payment.Code == "" && must(backup.Client.ResolveHeld(payment.Key, true)).Code == "" {
-					t.Error("ResolveHeld gave no code, expected one")
+				if payment.Code != "" {
+					return
+				}
+				if must(backup.Client.ResolveHeld(payment.Key, true)).Code != "" {
+					t.Error("ResolveHeld gave a code for an account that the original has paid")
+				}
+				if must(backup.Client.PayAllHeld(payment.Key)).Code == "" {
+					t.Error("PayAllHeld gave no code, expected one")
 				}
 			})
 		})

@@ -22,6 +22,7 @@ type Client interface {
 	Pay(order client.Order) (client.Payment, error)
 	Cancel(key string) (client.Payment, error)
 	ResolveHeld(key string, payAgain bool) (client.Payment, error)
+	PayAllHeld(key string) (client.Payment, error)
 	GetPayment(key string) (client.Payment, error)
 	ListPayments() []client.Payment
 	ListRetainedPayments() []client.Payment

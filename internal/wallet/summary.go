@@ -86,6 +86,11 @@ func (s Summary) FormatTotal() string {
 	return s.Total
 }
 
+// IsHeldList reports whether the payment is held, and client.ResolveHeld pays only the accounts that no other copy has paid.
+func (s Summary) IsHeldList() bool {
+	return s.Status == client.StatusHeld && len(s.PayoutID) == 0 && (len(s.Rows) > 1 || s.List != nil)
+}
+
 // rowTally counts the outcomes of a payment's rows.
 type rowTally struct {
 	total, paidTotal                         uint64
@@ -155,6 +160,9 @@ func (s Snapshot) SummarizeRepeat(payment client.Payment) Summary {
 func (s Snapshot) describeOpenPayment(summary Summary, tally rowTally) Notice {
 	kind, detail := statusNotices[summary.Status], s.translate("detail."+string(summary.Status))
 	switch {
+	case summary.IsHeldList():
+		heldRows := slices.DeleteFunc(slices.Clone(summary.Rows), func(row client.Row) bool { return row.Status != client.StatusHeld })
+		return s.buildNotice(kind, s.translate("detail.held_list", len(heldRows), len(summary.Rows)))
 	case summary.Status == client.StatusHeld:
 		return s.buildNotice(kind, detail)
 	case summary.ShowsCode:

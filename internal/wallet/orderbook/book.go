@@ -209,10 +209,21 @@ func (b *Book) SendDirectly(order *Order) {
 	}
 }
 
-// ResolveHeld dismisses the held rows of order, or queues those that no foreign entry is proven to have executed. It
-// requires order.IsHeld, because the new limit would also cover the other open rows.
-func (b *Book) ResolveHeld(order *Order, payAgain bool) {
-	if !payAgain {
+// Decision is the user's choice for held rows.
+type Decision int
+
+// The values of Decision.
+const (
+	DecisionDismiss Decision = iota
+	// DecisionPay leaves those rows of a list held whose account another copy has paid.
+	DecisionPay
+	DecisionPayAll
+)
+
+// ResolveHeld dismisses the held rows of order, or queues them for a comparison (resolution.go). It requires
+// order.IsHeld, because the new limit would also cover the other open rows.
+func (b *Book) ResolveHeld(order *Order, decision Decision) {
+	if decision == DecisionDismiss {
 		b.changeRows(order, StatusHeld, StatusDismissed)
 		return
 	}
@@ -222,8 +233,9 @@ func (b *Book) ResolveHeld(order *Order, payAgain bool) {
 	order.CancelRequested, order.IsUntagged = false, false
 	order.IsForced = len(order.ID) > 0 && (order.HasConflict || b.hasForeignConflict(order))
 	order.IsResolved, order.HasSeenForeign, order.ComparisonEnd = true, true, b.ForeignEnd
+	order.PaysAllAccounts = decision == DecisionPayAll
 	b.resetLimit(order)
-	if len(order.Rows) == 1 {
+	if len(order.Rows) == 1 && !order.isResolvedList() {
 		b.compareOrder(order) // The user has decided on this very row.
 	}
 	b.holdExpired()

@@ -29,7 +29,14 @@ func (o *Order) needsComparison() bool {
 func (o *Order) isNewList() bool { return o.NeedsStart && !o.IsRepeat }
 
 // isResolvedList reports whether the user has released rows of which other copies may have paid only some.
-func (o *Order) isResolvedList() bool { return o.IsResolved && len(o.Rows) > 1 && len(o.PayoutID) == 0 }
+func (o *Order) isResolvedList() bool {
+	return o.IsResolved && (len(o.Rows) > 1 || o.List != nil) && len(o.PayoutID) == 0
+}
+
+// needsWholeHistory reports whether the order is a resolved list from which any foreign entry may remove a row.
+func (o *Order) needsWholeHistory() bool {
+	return o.isResolvedList() && (!o.PaysAllAccounts || !o.IsKeyNew || !o.FinalAt.IsZero())
+}
 
 func (b *Book) requireComparison(order *Order) {
 	if order.needsComparison() && b.ForeignEnd > 0 {
@@ -70,8 +77,11 @@ func (b *Book) countAwaited(order *Order) uint64 {
 		}
 		return min(b.CountUnread(0, order.ComparisonEnd), maxAwaitedEntries)
 	}
-	if order.isResolvedList() && order.IsKeyNew { // Only an interrupted list concerns it, which is recent.
-		return b.CountUnread(max(order.FirstCompared, order.ComparisonEnd-min(order.ComparisonEnd, maxAwaitedEntries)), order.ComparisonEnd)
+	if order.needsWholeHistory() {
+		return b.CountUnread(0, order.ComparisonEnd)
+	}
+	if order.isResolvedList() { // It pays every row, and reads only for voidForeignParts.
+		return b.CountUnread(order.ComparisonEnd-min(order.ComparisonEnd, maxAwaitedEntries), order.ComparisonEnd)
 	}
 	return b.CountUnread(order.FirstCompared, order.ComparisonEnd)
 }
@@ -99,13 +109,17 @@ func (b *Book) compareOrder(order *Order) {
 	if b.awaitsComparison(order) && !order.IsSentByPhone() {
 		isComplete, order.HasSeenForeign = false, true
 	}
-	if order.isResolvedList() && !order.IsKeyNew && !isComplete {
-		order.Limit, order.IsLimitFixed = 0, true // No exit has supplied an entry that may be of its key.
+	if order.needsWholeHistory() && !isComplete {
+		order.Limit, order.IsLimitFixed = 0, true // No exit has supplied an entry that may have paid a row.
 		return
 	}
 	if order.IsResolved {
-		b.adoptForeignOutcomes(order)
-		b.adoptForeignRows(order)
+		b.adoptForeignOutcomes(order, true)
+		b.adoptForeignRows(order) // A retry may have paid a row that the order's own part did not.
+		b.adoptForeignOutcomes(order, false)
+		if order.isResolvedList() && !order.PaysAllAccounts {
+			b.holdPaidAccounts(order)
+		}
 		if isComplete && order.IsSentByPhone() && order.HasRow(StatusQueued) {
 			b.voidForeignParts(order)
 		}

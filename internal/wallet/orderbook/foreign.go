@@ -28,8 +28,6 @@ type ForeignEntry struct {
 	IsWithheld bool `json:"withheld,omitempty"`
 	// MaxHeight is at least the height of the entry's block, or 0 if it is unknown.
 	MaxHeight uint64 `json:"max_height,omitempty"`
-	// IsContinued is set once a resolved order has continued the interrupted list that the entry starts.
-	IsContinued bool `json:"continued,omitempty"`
 }
 
 // ForeignPart is a part of a ForeignEntry, or all rows of a transaction without tags.

@@ -18,11 +18,16 @@ type orderIdentity struct {
 	fingerprints []ledger.Fingerprint
 	// id is that of a payment of one row under the order's key.
 	id []byte
+	// rowIndexes holds the lowest index of each row in the order.
+	rowIndexes map[ledger.Output]int
 }
 
 func (b *Book) buildIdentity(order *Order) orderIdentity {
 	seed := b.deriveSeed(order.Key, 0)
-	identity := orderIdentity{order, [][]byte{order.Seed, seed}, map[string]bool{}, order.ListFingerprints(), order.ID}
+	identity := orderIdentity{order, [][]byte{order.Seed, seed}, map[string]bool{}, order.ListFingerprints(), order.ID, map[ledger.Output]int{}}
+	for index, output := range slices.Backward(order.ListOutputs(0, len(order.Rows))) {
+		identity.rowIndexes[output] = index
+	}
 	if len(order.ID) == 0 {
 		identity.id = deriveOrderID(order.Key, seed)
 	}
@@ -43,6 +48,13 @@ func (i orderIdentity) hasTag(part ForeignPart, firstRow int) bool {
 	})
 }
 
+// hasTagOfFirstRow reports whether part has the tag of the order's key for the index that its first row has in the
+// order. A resolved list's parts start after any held row.
+func (i orderIdentity) hasTagOfFirstRow(part ForeignPart) bool {
+	index, found := i.rowIndexes[part.Rows[0]]
+	return found && len(part.ID) == 0 && i.hasTag(part, index)
+}
+
 // isFirstPart reports whether part has the first row of a payment under the order's key, whatever its rows.
 func (i orderIdentity) isFirstPart(part ForeignPart) bool {
 	if len(part.ID) > 0 {
@@ -56,7 +68,7 @@ func (i orderIdentity) hasKey(part ForeignPart) bool {
 	if len(part.ID) > 0 && len(i.order.ID) > 0 {
 		return bytes.Equal(part.ID, i.order.ID)
 	}
-	return i.tags[string(part.Tag)]
+	return i.tags[string(part.Tag)] || i.hasTagOfFirstRow(part)
 }
 
 // findPart returns the index of the order's part that equals part, or -1.
@@ -80,8 +92,8 @@ func (b *Book) hasForeignConflict(order *Order) bool {
 }
 
 // adoptForeignOutcomes gives each queued part that a foreign entry has executed the outcomes of a repeat, which the
-// ledger may no longer give it.
-func (b *Book) adoptForeignOutcomes(order *Order) {
+// ledger may no longer give it. With isPaidOnly it omits the outcomes that paid nothing.
+func (b *Book) adoptForeignOutcomes(order *Order, isPaidOnly bool) {
 	identity, outcomes := b.buildIdentity(order), map[int]ledger.Outcome{}
 	for _, entry := range b.Foreign {
 		for _, part := range entry.Parts {
@@ -102,7 +114,7 @@ func (b *Book) adoptForeignOutcomes(order *Order) {
 		}
 	}
 	for index := range order.Rows {
-		if outcome, found := outcomes[index]; found && order.Rows[index].Status == StatusQueued {
+		if outcome, found := outcomes[index]; found && order.Rows[index].Status == StatusQueued && (!isPaidOnly || isPaid(outcome)) {
 			order.Rows[index].setOutcome(outcome)
 		}
 	}

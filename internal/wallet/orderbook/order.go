@@ -69,7 +69,7 @@ type Order struct {
 	FinalPhoneTime time.Time `json:"final_phone_time,omitzero"`
 	// FinalNumber is set by the caller, and counts the final orders from 1. It is 0 in those of earlier releases.
 	FinalNumber uint64 `json:"final_number,omitempty"`
-	// List is stored for the caller.
+	// List is stored for the caller. It also marks an order of one row as a list.
 	List *ListLink `json:"list,omitempty"`
 	// FirstOutputs holds, by transaction ID, the index of the order's first output, unless that is 0.
 	FirstOutputs    map[string]int `json:"first_outputs,omitempty"`
@@ -119,6 +119,8 @@ type Order struct {
 	HasSeenForeign bool `json:"seen_foreign,omitempty"`
 	// IsResolved is set once the user has chosen to pay held rows.
 	IsResolved bool `json:"resolved,omitempty"`
+	// PaysAllAccounts is set if that choice includes the accounts that other copies have paid.
+	PaysAllAccounts bool `json:"all_accounts,omitempty"`
 	// LeavesAt is the Account.OnlineCount from which the order may be signed.
 	LeavesAt uint64 `json:"leaves_at,omitempty"`
 

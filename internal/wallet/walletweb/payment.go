@@ -93,6 +93,8 @@ func (s *Server) changePayment(writer http.ResponseWriter, request *http.Request
 		}
 	case "pay-again", "dismiss":
 		_, err = s.session.Client.ResolveHeld(key, action == "pay-again")
+	case "pay-all":
+		_, err = s.session.Client.PayAllHeld(key)
 	default:
 		err = fmt.Errorf("change %q is unknown", action)
 	}

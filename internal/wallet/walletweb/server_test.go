@@ -254,6 +254,40 @@ func (c *holdingClient) ResolveHeld(key string, payAgain bool) (client.Payment, 
 	return c.GetPayment(key)
 }
 
+// heldListClient has one held list, and records the decision about it.
+type heldListClient struct {
+	wallet.Client
+	decision string
+}
+
+func (c *heldListClient) GetPayment(key string) (client.Payment, error) {
+	row := client.Row{Output: client.Output{Recipient: client.AccountFromIndex(1), Amount: 5}, Status: client.StatusHeld}
+	paid := client.Row{Output: row.Output, Status: client.StatusConfirmed}
+	return client.Payment{Key: key, Status: client.StatusHeld, Rows: []client.Row{row, paid, row}}, nil
+}
+
+func (c *heldListClient) ResolveHeld(key string, payAgain bool) (client.Payment, error) {
+	c.decision = map[bool]string{true: "pay-again", false: "dismiss"}[payAgain]
+	return c.GetPayment(key)
+}
+
+func (c *heldListClient) PayAllHeld(key string) (client.Payment, error) {
+	c.decision = "pay-all"
+	return c.GetPayment(key)
+}
+
+func TestHeldListOffersBothDecisions(t *testing.T) {
+	page := openPage(t, buildOfflineConfig())
+	held := &heldListClient{Client: page.session.Client}
+	page.session.Client = held
+	for _, change := range []string{"pay-again", "pay-all"} {
+		page.openPath("payment?key=week", "Held rows: 2 of 3", `value="`+change+`"`)
+		if page.submitForm("payment", map[string]string{"change": change}, nil); held.decision != change {
+			t.Errorf("the decision is %q, expected %q", held.decision, change)
+		}
+	}
+}
+
 func TestHeldPaymentIsNeverCalledUnpaid(t *testing.T) {
 	for change, expected := range map[string]string{"dismiss": "may have paid it", "pay-again": "when there is signal"} {
 		page := openPage(t, buildOfflineConfig())

@@ -1,0 +1,139 @@
+package client
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+func (p *testPhone) payAllHeld(key string) {
+	p.n.t.Helper()
+	p.waitForStatus(key, StatusHeld, recoveryTimeout)
+	_, err := p.PayAllHeld(key)
+	p.n.Require(err)
+}
+
+// enterList queues outputs as the page does for a new week.
+func (p *testPhone) enterList(key string, outputs []Output) *testPhone {
+	_, err := p.Pay(Order{Key: key, Outputs: outputs, HasRandomKey: true, IsKeyNew: true, IsRepeat: true})
+	p.n.Require(err)
+	return p
+}
+
+// payUnpaidAccounts resolves the list with key, and expects heldCount rows to be held again.
+func (p *testPhone) payUnpaidAccounts(key string, heldCount int) {
+	p.n.t.Helper()
+	p.payHeldAgain(key)
+	p.waitForStatus(key, StatusHeld, time.Hour)
+	payment, err := p.GetPayment(key)
+	p.n.Require(err)
+	if rows := slices.DeleteFunc(payment.Rows, func(row Row) bool { return row.Status != StatusHeld }); len(rows) != heldCount {
+		p.n.t.Fatalf("%d rows are held, expected %d", len(rows), heldCount)
+	}
+}
+
+// No tag relates the lost phone's part to the new list. The second decision must change nothing.
+func TestResolvedListPaysNoAccountThatAnotherCopyHasPaid(t *testing.T) {
+	rows := buildList(200, 5)
+	for name, list := range map[string][]Output{"unchanged": rows, "edited": slices.Concat(rows[1:], []Output{newOutput(10, 7)})} {
+		for _, isKeyReplaced := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", key replaced ", isKeyReplaced), func(t *testing.T) {
+				runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+					n.connectPhone(0, lossless).payFirstPartAndClose(rows)
+					paidCount := len(n.ListExecuted(0)[0].Outputs)
+					var phone *testPhone
+					if isKeyReplaced {
+						phone = n.replaceKey()
+					} else {
+						phone = n.restoreFromPhrase(0)
+					}
+					phone.enterList("random", list)
+					for range 2 {
+						phone.payUnpaidAccounts("random", paidCount)
+						n.ExpectSpent(0, 200*5)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestResolvedListOfTheNextWeekIsPaidWhole(t *testing.T) {
+	for _, rowCount := range []int{150, 151, 245} {
+		t.Run(fmt.Sprint(rowCount), func(t *testing.T) {
+			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+				lost := n.connectPhone(0, lossless)
+				lost.payAndConfirm("week before", buildList(150, 5)...)
+				n.Require(lost.Close())
+				phone := n.restoreFromPhrase(0).enterList("random", buildList(rowCount, 5))
+				phone.payUnpaidAccounts("random", 150)
+				phone.payAllHeld("random")
+				phone.waitForStatus("random", StatusConfirmed, recoveryTimeout)
+				n.ExpectSpent(0, uint64(150+rowCount)*5)
+			})
+		})
+	}
+}
+
+func TestNewWeekAfterAnInterruptedOneIsPaidWhole(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		rows := buildList(200, 5)
+		n.connectPhone(0, lossless).payFirstPartAndClose(rows)
+		phone := n.restoreFromPhrase(0).enterList("random", rows)
+		phone.payAllHeld("random")
+		phone.waitForStatus("random", StatusConfirmed, recoveryTimeout)
+		n.ExpectSpent(0, uint64(len(n.ListExecuted(0)[0].Outputs)+200)*5)
+	})
+}
+
+// The payment is not among the latest 256 transactions, and at first no exit supplies any.
+func TestResolvedListOfANewKeyWaitsForEveryUnreadTransaction(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		lost := n.connectPhone(0, lossless)
+		lost.payAndConfirm("week", buildList(2, 5)...)
+		n.Require(lost.Close())
+		n.executeCancels(0, 1, 280)
+		n.dropPageAnswers()
+		phone := n.restoreFromPhrase(0).enterList("random", buildList(3, 5))
+		phone.payUnpaidAccounts("random", 3)
+		n.Update(func() { n.RewriteAnswer = nil })
+		phone.payUnpaidAccounts("random", 2)
+		n.ExpectSpent(0, 15)
+	})
+}
+
+// The other copy's part rejected the last row, which it then paid under another key.
+func TestResolvedListDoesNotRejectARowThatAnotherCopyHasRetried(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		lost := n.connectPhone(0, lossless)
+		lost.checkBalance()
+		balance := lost.GetBalance().Amount
+		rows := []Output{newOutput(10, balance-5), newOutput(11, 6)}
+		lost.payAndConfirm("week", rows...)
+		lost.payAndConfirm("retry", newOutput(11, 5))
+		n.Require(lost.Close())
+		phone := n.restoreFromPhrase(0)
+		phone.payListAndResolve(rows)
+		payment, err := phone.start().GetPayment("week")
+		if n.Require(err); payment.Rows[1].Status != StatusDismissed {
+			n.t.Errorf("the row is %s, expected dismissed", payment.Rows[1].Status)
+		}
+	})
+}
+
+// The first restored wallet holds row 0, so the key has no part that starts there.
+func TestKeyWhoseFirstRowWasHeldIsNotPaidAgain(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		lost, order := n.connectPhone(0, lossless), Order{Key: "week", Outputs: buildList(3, 5), HasRandomKey: true, IsRepeat: true}
+		lost.payAndConfirm("single", newOutput(10, 1))
+		n.Require(lost.Close())
+		phone := n.restoreFromPhrase(0)
+		_, err := phone.Pay(order)
+		n.Require(err)
+		phone.payUnpaidAccounts("week", 1)
+		n.Require(phone.Close())
+		n.restoreFromPhrase(0).payListAndAllHeld(order.Outputs)
+		n.ExpectSpent(0, 16)
+	})
+}
