@@ -10,6 +10,8 @@
 | The money ran out in the last part, and the key is replaced | 150 of 240 twice |
 | The rest was sent at other part boundaries, by `retry` or by a second lost phone | 270 and 480 of 1,800 twice |
 | `--corrects` follows the lost phone's `retry`, whose rows the list showed as rejected | 6 of 6 twice |
+| A transaction with many scattered rejections exceeds a page, so no exit discloses it (also with the same ID) | 200 of 400 twice |
+| The reading is abandoned, because the app is closed before each reply | 1,320 of 2,400 twice |
 | Last week's finished list ended in a part of only rejected rows | the new week paid nobody |
 
 **Cause.** The wallet guessed whether foreign parts were an interrupted payment of the same file, or an earlier week.
@@ -17,7 +19,8 @@
 **What failed first.** That guess: equal first rows, equal parts with some missing, and a flag that let each start serve once. It was itself a fix for [lists without a common tag](bug-resolved-edited-list.md).
 
 **Fix.** The guess is deleted. `resolve pay` of a list reads the whole history and holds every row whose account any foreign entry has paid, or all rows if an entry is undisclosed (`holdPaidAccounts`). It keeps no state, so repeating it is safe.
-`resolve pay-all` (`PayAllHeld`) is the user's statement that the held rows are due. A row that the key's own part rejected is dismissed if its account was paid since. A part also counts as the key's if it has the tag
+`resolve pay-all` (`PayAllHeld`) is the user's statement that the held rows are due. It still holds them if the key is known to be used and an entry is withheld. Doing so for any key would stop every later week with an ID.
+A row that the key's own part rejected is dismissed if its account was paid since. A part also counts as the key's if it has the tag
 of its first row's index, because a resolved list can now start after a held row.
 
 **Still open.** If earlier weeks paid the same accounts and no tag matches, no decision finishes an interrupted list (`TestKnownIssueInterruptedLaterWeekOfAnotherKeyIsNotFinished`). A history of one whole list and one full part is also
@@ -25,4 +28,4 @@ that of a whole list and a finished shorter one, after which every row is due. T
 
 **Cost.** A new week after a restore needs `pay-all`, as do a retry or correction of it while they are held. `resolve pay` waits for the whole history also without `--id`. A second row for an account that another copy has paid is held.
 
-**Tests.** client/resolved_lists_test.go, and `TestHeldListOffersBothDecisions` for the page.
+**Tests.** client/resolved_lists_test.go, `TestUndisclosedEntryHoldsAResolvedList`, and `TestHeldListOffersBothDecisions` for the page.

@@ -71,8 +71,13 @@ func (b *Book) adoptForeignRows(order *Order) {
 		paidCounts[output]--
 		provenCounts[output]--
 	}
-	if len(order.Rows) > 1 { // The user has decided on the amount of a single row.
-		dismissOtherAmounts(order, paidCounts)
+	if len(order.Rows) == 1 { // The user has decided on the amount of a single row.
+		return
+	}
+	dismissOtherAmounts(order, paidCounts)
+	isWithheld := func(entry *ForeignEntry) bool { return entry.IsWithheld }
+	if (len(parts) > 0 || !order.FinalAt.IsZero()) && slices.ContainsFunc(b.Foreign, isWithheld) {
+		b.changeRows(order, StatusQueued, StatusHeld) // The key is used, and that entry may be of it.
 	}
 }
 

@@ -76,3 +76,23 @@ func TestResolvedListSkipsAPartThatExecutedBeforeTheFirst(t *testing.T) {
 		t.Errorf("the rows are %s and %s, expected dismissed and queued", order.Rows[500].Status, order.Rows[700].Status)
 	}
 }
+
+// An undisclosed entry stops PayAllHeld only for a key that is known to be used, or no new week could be paid.
+func TestUndisclosedEntryHoldsAResolvedList(t *testing.T) {
+	for name, test := range map[string]struct {
+		part            paidPart
+		paysAllAccounts bool
+		expected        Status
+	}{
+		"pay":                  {unrelatedPart, false, StatusHeld},
+		"pay all, used key":    {firstPart, true, StatusHeld},
+		"pay all, unknown key": {unrelatedPart, true, StatusQueued},
+	} {
+		book, order := buildResolvedList(0, 20, test.part)
+		book.Foreign = append(book.Foreign, &ForeignEntry{Index: 1, Sequence: 1, IsWithheld: true})
+		order.IsResolved, order.PaysAllAccounts = true, test.paysAllAccounts
+		if book.compareOrder(order); order.Rows[15].Status != test.expected {
+			t.Errorf("%s: the row is %s, expected %s", name, order.Rows[15].Status, test.expected)
+		}
+	}
+}
