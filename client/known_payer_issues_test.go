@@ -49,6 +49,28 @@ func TestKnownIssueInterruptedLaterWeekOfAnotherKeyIsNotFinished(t *testing.T) {
 	})
 }
 
+// Every second row is rejected, so a full transaction and its outcomes exceed a page.
+func TestKnownIssueTransactionWithScatteredRejectionsIsNotDisclosed(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		lost, rows := n.connectPhone(0, lossless), buildList(200, 5)
+		for index := range rows {
+			if rows[index].Amount += uint64(index * 37 % 2000); index%2 == 1 {
+				rows[index].Recipient = AccountFromIndex(uint32(accountCount + index))
+			}
+		}
+		lost.payAndConfirm("week", rows...)
+		n.Require(lost.Close())
+		var violation error
+		phone := n.restoreFromPhrase(0).readHistory()
+		for row := range n.countCredits() {
+			if !phone.HasOtherPayment(newOutput(row.Recipient, row.Amount)) {
+				violation = errors.New("the restored wallet has read its history, and does not know a paid row")
+			}
+		}
+		knownissue.ExpectFailure(n.t, violation)
+	})
+}
+
 func TestKnownIssueRestoredBuyerOfVersion3HoldsANewKeyToItsShop(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		saleID := strings.Repeat("aa", saleIDSize)

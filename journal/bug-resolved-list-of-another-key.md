@@ -26,6 +26,9 @@ of its first row's index, because a resolved list can now start after a held row
 **Still open.** If earlier weeks paid the same accounts and no tag matches, no decision finishes an interrupted list (`TestKnownIssueInterruptedLaterWeekOfAnotherKeyIsNotFinished`). A history of one whole list and one full part is also
 that of a whole list and a finished shorter one, after which every row is due. The wallet gets the same input, and the right results differ. The user must supply the remaining rows.
 
+**Still open.** A transaction that exceeds a page together with its outcomes stays undisclosed (`TestKnownIssueTransactionWithScatteredRejectionsIsNotDisclosed`). The wallet cannot derive rows from their digest, so it holds.
+A fix needs a query that asks for the transaction without its outcomes. That changes the protocol, and was not attempted.
+
 **Cost.** A new week after a restore needs `pay-all`, as do a retry or correction of it while they are held. `resolve pay` waits for the whole history also without `--id`. A second row for an account that another copy has paid is held.
 
 **Tests.** client/resolved_lists_test.go, `TestUndisclosedEntryHoldsAResolvedList`, and `TestHeldListOffersBothDecisions` for the page.
