@@ -20,7 +20,8 @@ that one. A country anywhere in the text qualifies a shared name. Refusing every
 column needs `--amount-column`. A peso list in the format `[$$-409]` needs another format.
 
 **Scales and unnamed currencies.** A scale counted only after "in" or a currency, so "Thousands of dollars" and "Unit: 1000 USD" were paid as written. It now also counts before a currency, unless a number
-can precede it ("two thousand dollars"), and a power of ten is a scale after "Unit:" or "in". A row that speaks of a currency and names none, such as "Paid in local currency", is treated like a foreign one.
+can precede it ("two thousand dollars"), and a power of ten is a scale after "Unit:" or "in". "Local currency" and its translations are treated like a foreign one, unless the row also names
+the currency. At first any word for currency counted, and a language-model tester's clean "No currency conversion applies" was refused. So was "Unit: 100 USD per household", while "KUSD" passed. All three are fixed.
 `TestScaleBeforeACurrencyOrAnUnnamedCurrencyIsRefused`.
 
 **Open, and why no reader can fix it.** "50 quid each" in a title is ignored. A vocabulary is finite and slang is not, so some word X for a currency is outside it, and so is some harmless word Y, such as a local name for a

@@ -9,7 +9,10 @@
 and an empty yellow cell is no mark under "Yellow = cancelled". Either row was paid. The reader now reports the fill of every empty cell, and of the row's
 own style, apart from the cells (`Row.EmptyFills`), and one function takes every colour of a row. `TestColourOfAnEmptyCellCountsWithALegend`.
 
+That fix refused a language-model tester's clean files: one with an empty grey signature column under "Red Crescent week 2, duplicates removed", and bands above "Void unless signed:" beside a grey box. An empty
+cell now counts only if its fill distinguishes a row, and an empty sample is a legend only if a payment has its fill. `TestEmptyCellsThatDistinguishNoRowAreAccepted`.
+
 **Number formats.** Only `[Red]` in the first section was read, so `[Red]@` on a name and `[Color3]` on an amount were paid. The colour is now that of the section which formats the cell. A red pattern fill counts as red.
 `TestColourOfANumberFormatOrARowStyleIsSeen`.
 
-**A false refusal.** A pink note that is merged over several rows, with an empty column between it and the list, refused those rows. It now marks none, and its text is shown. `TestPinkSideNoteMarksNoRow`.
+**A false refusal.** A pink note that is merged over several rows, with an empty column between it and the list, refused those rows. It now marks none, and its text is shown. A bright red one still marks its rows: a language-model tester's "left camp" passed while every red was exempt. `TestPinkSideNoteMarksNoRow`.

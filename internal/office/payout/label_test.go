@@ -117,11 +117,12 @@ func TestScaleBeforeACurrencyOrAnUnnamedCurrencyIsRefused(t *testing.T) {
 		"row 1: the file names the currency": {
 			"Thousands of dollars", "Unit: 1000 USD", "Paid in local currency",
 			"Week 2 thousands of US dollars", "Week 2: thousand USD", "Week 2,Milliers de dollars", "Unit:,USD 1000", "\"Figures in 1,000 dollars\"",
-			"Local currency", "Paiement en monnaie locale", "Выплата в местной валюте", "المبالغ بالعملة المحلية", "Payout in national currency for week 2",
+			"Week 2 in KUSD", "Local currency", "Paiement en monnaie locale", "Выплата в местной валюте", "المبالغ بالعملة المحلية", "Payout in national currency for week 2",
 		},
 		"total 50.00.": {
 			"Hundreds of households", "Unit: Cash team", "Unit: 100", "Unit: USD", "\"Unit: Cash team, $100 each\"", "Total: two thousand dollars",
 			"Deux millions de dollars", "Total: 1000 USD", "Source: Kobo", "Week 2,Currency:", "Payment currency:", "Currency", "Paid in local currency (USD)",
+			"No currency conversion applies", "Transfert en monnaie électronique", "Approved by Carlos Moneda", "curr. week 2", "Unit: 100 USD per household",
 		},
 	} {
 		for _, title := range titles {

@@ -35,16 +35,20 @@ type colourMark struct {
 type markFinder struct {
 	isFlagColumn []bool // by column: its header is a word such as "cancelled"
 	rowsByMark   map[colourMark][]int
-	colouredRows []int // with any colour outside the account and the amount
+	colouredRows []int // with a coloured value outside the account and the amount
 	rowCount     int
 	// legendRow is a row around the list that says that a colour cancels, or 0.
 	legendRow int
 	// legendRowsByFont holds the rows that say so if a payment has their font colour.
 	legendRowsByFont map[sheet.Colour]int
+	// legendRowsBySample holds the rows that say so if the fill of one of their empty cells distinguishes a payment.
+	legendRowsBySample map[sheet.Colour]int
 }
 
 func newMarkFinder(layout *layout) markFinder {
-	finder := markFinder{rowsByMark: make(map[colourMark][]int), legendRowsByFont: make(map[sheet.Colour]int)}
+	finder := markFinder{
+		rowsByMark: make(map[colourMark][]int), legendRowsByFont: make(map[sheet.Colour]int), legendRowsBySample: make(map[sheet.Colour]int),
+	}
 	for _, name := range layout.names {
 		finder.isFlagColumn = append(finder.isFlagColumn, cancellationHeader.MatchString(foldRemark(normalizeName(name))))
 	}
@@ -57,8 +61,11 @@ func (f *markFinder) collectLegend(row sheet.Row, text string) {
 	if !legendSubject.MatchString(foldRemark(text)) {
 		return
 	}
-	if legendColour.MatchString(text) || len(row.EmptyFills) > 0 || slices.ContainsFunc(row.Cells, func(cell sheet.Cell) bool { return cell.Colours.Fill != 0 }) {
+	if legendColour.MatchString(text) || slices.ContainsFunc(row.Cells, func(cell sheet.Cell) bool { return cell.Colours.Fill != 0 }) {
 		f.legendRow = row.Number
+	}
+	for _, empty := range row.EmptyFills {
+		f.legendRowsBySample[empty.Fill] = row.Number
 	}
 	for _, cell := range row.Cells {
 		if cell.Colours.Font != 0 {
@@ -74,9 +81,6 @@ func (r *listReader) collectColours(row sheet.Row, column int, colours sheet.Col
 		return
 	}
 	account, mark := row.GetCell(r.layout.account).Colours, colourMark{column: column}
-	if rows := r.marks.colouredRows; len(rows) == 0 || rows[len(rows)-1] != row.Number {
-		r.marks.colouredRows = append(r.marks.colouredRows, row.Number)
-	}
 	if fill := colours.Fill; fill != account.Fill && fill != row.GetColumnFill(column) {
 		mark.colours.Fill = fill
 	}
@@ -105,6 +109,7 @@ func (f *markFinder) addMark(row int, mark colourMark) {
 // collectMarks takes a payment's row, and returns its remark that may cancel it, or "".
 func (r *listReader) collectMarks(row sheet.Row) (remark string) {
 	r.marks.rowCount++
+	isColoured := false
 	for _, empty := range row.EmptyFills {
 		r.collectColours(row, empty.Column, sheet.Colours{Fill: empty.Fill})
 	}
@@ -116,6 +121,7 @@ func (r *listReader) collectMarks(row sheet.Row) (remark string) {
 			r.collectColours(row, index, sheet.Colours{Fill: cell.Colours.Fill})
 			continue
 		}
+		isColoured = isColoured || cell.Colours != sheet.Colours{}
 		r.collectColours(row, index, cell.Colours)
 		r.collectCellText(row.Number, index, cell)
 		if index < len(r.marks.isFlagColumn) && r.marks.isFlagColumn[index] {
@@ -126,6 +132,9 @@ func (r *listReader) collectMarks(row sheet.Row) (remark string) {
 			remark = cell.Value[:min(len(cell.Value), maxCellSize)]
 		}
 	}
+	if isColoured {
+		r.marks.colouredRows = append(r.marks.colouredRows, row.Number)
+	}
 	return strings.Clone(remark)
 }
 
@@ -133,7 +142,13 @@ func (r *listReader) collectMarks(row sheet.Row) (remark string) {
 func (r *listReader) checkColours(payments []record) {
 	usual := listUsualColours(payments)
 	for _, colours := range usual {
-		r.marks.legendRow = cmp.Or(r.marks.legendRow, r.marks.legendRowsByFont[colours[0].Font], r.marks.legendRowsByFont[colours[1].Font])
+		r.marks.legendRow = cmp.Or(r.marks.legendRow, r.marks.legendRowsByFont[colours[0].Font], r.marks.legendRowsByFont[colours[1].Font],
+			r.marks.legendRowsBySample[colours[0].Fill], r.marks.legendRowsBySample[colours[1].Fill])
+	}
+	// A mark that every row has distinguishes none.
+	maps.DeleteFunc(r.marks.rowsByMark, func(_ colourMark, rows []int) bool { return len(rows) == r.marks.rowCount })
+	for mark := range r.marks.rowsByMark {
+		r.marks.legendRow = max(r.marks.legendRow, r.marks.legendRowsBySample[mark.colours.Fill])
 	}
 	isMarked := make(map[int]bool)
 	if r.marks.legendRow != 0 {
@@ -145,11 +160,10 @@ func (r *listReader) checkColours(payments []record) {
 	var unexplainedRows []int
 	sideNotes := r.listSideNotes()
 	for mark, rows := range r.marks.rowsByMark {
-		if len(rows) == r.marks.rowCount {
-			continue
-		}
 		for _, row := range rows {
-			if isRed(mark.colours) && !slices.ContainsFunc(sideNotes, func(note sheet.Range) bool { return note.Contains(row, mark.column) }) {
+			isSideNote := mark.colours.Font == 0 && mark.colours.Fill.IsPale() &&
+				slices.ContainsFunc(sideNotes, func(note sheet.Range) bool { return note.Contains(row, mark.column) })
+			if r.marks.legendRow != 0 || isRed(mark.colours) && !isSideNote {
 				isMarked[row] = true
 			} else {
 				unexplainedRows = append(unexplainedRows, row)
@@ -170,8 +184,8 @@ func (r *listReader) checkColours(payments []record) {
 	}
 }
 
-// listSideNotes returns the merged ranges of several rows that an empty column separates from the list. Their colour
-// belongs to no row.
+// listSideNotes returns the merged ranges of several rows that an empty column separates from the list. A pale fill
+// of one belongs to no row.
 func (r *listReader) listSideNotes() (notes []sheet.Range) {
 	const maxSideNoteCount = 20
 	for _, merged := range r.layout.table.ListMergedRanges() {

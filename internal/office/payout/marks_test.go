@@ -144,6 +144,7 @@ func TestRowCancelledByARemarkIsRefused(t *testing.T) {
 			{"Cancelled?", "No"}, {"Cancelled?", ""}, {"note", "new phone, checked"},
 			{"Duplicate?", "Unique"}, {"Duplicate?", "None"}, {"Duplicate?", "Not a duplicate"}, {"Duplicate check", "Non-duplicate"},
 			{"note", "\"Widow; husband is deceased\""}, {"note", "Orphan (father: deceased)"}, {"note", "no longer on hold"},
+			{"note", "not_cancelled"}, {"İptal", "HAYIR"}, {"Duplicate", "FAUX"}, {"Deceased", "—"},
 		},
 	} {
 		for _, cell := range cells {
@@ -206,6 +207,15 @@ func TestColourOfAnEmptyCellCountsWithALegend(t *testing.T) {
 	}
 }
 
+func TestEmptyCellsThatDistinguishNoRowAreAccepted(t *testing.T) {
+	requireResult(t, "signature column", buildColouredList(t, "bbbb", "D", "D", "Red Crescent week 2, duplicates removed"), testOptions, "total 20.00.")
+	for pattern, columns := range map[string][2]string{".b.b": {"A", "C"}, "yyyy": {"D", "D"}} {
+		requireResult(t, pattern, reviseWorkbook(t, buildColouredList(t, pattern, columns[0], columns[1], "Void unless signed:"), func(file *excelize.File) error {
+			return setCellFill(file, "B7", "FFFF00")
+		}), testOptions, "total 20.00.")
+	}
+}
+
 func TestColourOfANumberFormatOrARowStyleIsSeen(t *testing.T) {
 	const refused, accepted = "row 3: the row's colour differs", "total 20.00."
 	for _, test := range []struct{ cell, format, expected string }{
@@ -227,12 +237,13 @@ func TestColourOfANumberFormatOrARowStyleIsSeen(t *testing.T) {
 
 func TestPinkSideNoteMarksNoRow(t *testing.T) {
 	const refused = "row 3: the row's colour differs"
-	for _, test := range []struct{ first, last, text, expected string }{
-		{"F3", "H4", "Bring your ID", "total 20.00."}, {"F3", "H4", "Do not pay", "row 3: the remark"},
-		{"F3", "H3", "moved away", refused}, {"D3", "F4", "moved away", refused},
+	const pink, red = "FFC7CE", "FF0000"
+	for _, test := range []struct{ first, last, fill, text, expected string }{
+		{"F3", "H4", pink, "Bring your ID", "total 20.00."}, {"F3", "H4", pink, "Do not pay", "row 3: the remark"},
+		{"F3", "H3", pink, "moved away", refused}, {"D3", "F4", pink, "moved away", refused}, {"F3", "H4", red, "moved away", refused},
 	} {
 		requireResult(t, test.first+test.last, reviseWorkbook(t, buildColouredList(t, "....", "A", "C", ""), func(file *excelize.File) error {
-			style, err := file.NewStyle(buildFillStyle("FFC7CE"))
+			style, err := file.NewStyle(buildFillStyle(test.fill))
 			return errors.Join(err, file.SetCellStr("Week 1", test.first, test.text), file.MergeCell("Week 1", test.first, test.last),
 				file.SetCellStyle("Week 1", test.first, test.last, style))
 		}), testOptions, test.expected)

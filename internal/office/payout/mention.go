@@ -47,8 +47,12 @@ var (
 	unitField = regexp.MustCompile(`(?i)(?:^|\PL)(?:(?:units?|unité|unidade?)\s*[:=,][\s,]*(.*)|(?:in|en|em) (1(?:[,. ]?000)+ .*))`)
 	// powerOfTen matches a multiplier of 100 or more.
 	powerOfTen = regexp.MustCompile(`\b1(?:(?:, ?|[. ])?000|00+)+\b`)
-	// currencyNoun matches a word for currency that is not the name of a field.
-	currencyNoun = regexp.MustCompile(`(?i)(?:^|\PL)((?:\pL+ )?(?:` + currencyWords + `|валюте|بالعملة)(?: \pL+)?)(?:$|[^\pL:=])`)
+	// unnamedCurrency matches a reference to a currency by its country's relation to the reader. A word for currency alone
+	// is no evidence: "No currency conversion applies" is a clean title.
+	unnamedCurrency = regexp.MustCompile(`(?i)\b(?:local|national|domestic|foreign) currency\b|\b(?:monnaie|devise|moneda|moeda) (?:locale?|na[tc]ionale?)\b|` +
+		`(?:местн|национальн|місцев|національн)\pL+ валют\pL|عملة (?:ال)?محلية`)
+	// rateSuffix matches the text after an amount that is no unit, as in "100 USD per household".
+	rateSuffix = regexp.MustCompile(`(?i)^\s*(?:per|each|for)\b`)
 	// properNameHeader matches the header of a column whose values, such as "Lira", name a location or a person.
 	properNameHeader = regexp.MustCompile(`^(?:(?:district|region|town|city|village|camp|location)(?: name)?|(?:first |last |family |sur)?name)$`)
 	// signOff matches "Amounts approved by", which a person's name follows.
@@ -93,14 +97,6 @@ func listMentions(text string, network amount.Currency) (units []string) {
 		}
 	}
 	return removeDuplicates(units)
-}
-
-// findUnnamedCurrency returns the words, such as "local currency", by which a text that names no currency refers to one, or "".
-func findUnnamedCurrency(text string) string {
-	if match := currencyNoun.FindStringSubmatch(text); match != nil && strings.Contains(match[1], " ") && !strings.HasSuffix(text, ":") {
-		return match[1]
-	}
-	return ""
 }
 
 func removeDuplicates(texts []string) (distinct []string) {
@@ -172,13 +168,18 @@ func findScale(text string, network amount.Currency) string {
 	text = amount.NormalizeDigits(text[:min(len(text), maxMentionTextSize)])
 	if match := unitField.FindStringSubmatch(text); match != nil {
 		label := findDeclaredLabel("currency: "+match[1]+match[2], network)
-		if unit := strings.Trim(powerOfTen.ReplaceAllString(label, ""), " ."); powerOfTen.MatchString(label) && (amount.IsSpelling(unit) || network.HasUnit(unit)) {
+		if unit := strings.Trim(powerOfTen.ReplaceAllString(label, ""), " ."); powerOfTen.MatchString(label) &&
+			!rateSuffix.MatchString(strings.TrimPrefix(match[1]+match[2], label)) && (amount.IsSpelling(unit) || network.HasUnit(unit)) {
 			return label
 		}
 	}
 	var previous amount.Term
 	terms := network.SplitTerms(text)
 	for index, term := range terms {
+		if word := text[term.Start:term.End]; amount.IsCode(word[1:]) && word[1:] == network.Code && strings.ContainsAny(word[:1], "kKmM") &&
+			!slices.Contains(wordLikeCodes, network.Code) {
+			return word // such as "KUSD"
+		}
 		if match := scale.FindString(getContext(text, term.Start)); match != "" {
 			isAfterCurrency := (previous.Kind == amount.TermQualifier || previous.IsCurrency() && isMention(text, previous, network)) &&
 				strings.Trim(text[previous.End:term.Start], " _-–,('’") == ""

@@ -24,7 +24,7 @@ const (
 	// relativeWords name a person other than the recipient, and documentWords a thing other than the payment.
 	relativeWords = `(?:husband|wife|spouse|father|mother|parents?|son|daughter|child|brother|sister)`
 	documentWords = `card`
-	negationWords = `(?:non-|(?:no|non|not|not a|never|no longer) )`
+	negationWords = `(?:non-|(?:no|non|not|not a|never|no longer)[ _])`
 )
 
 var (
@@ -32,7 +32,7 @@ var (
 	cancellation       = regexp.MustCompile(`(` + cancellationWords + `)(?:\PL|$)`)
 	cancellationHeader = regexp.MustCompile(`(?i)^(?:is )?(?:` + cancellationWords + `) ?(?:\?|\(.*)?$`)
 	// negation matches a harmless value in a column with a cancellationHeader.
-	negation = regexp.MustCompile(`(?i)^(?:no?|non|none|unique|nao|false|0(?:[.,]0+)?|-|–|n/?a|لا|нет|ні|hayır|hapana|` + negationWords + `(?:` + cancellationWords + `))$`)
+	negation = regexp.MustCompile(`(?i)^(?:no?|non|none|unique|nao|false|faux|0(?:[.,]0+)?|\p{Pd}|n/?a|لا|нет|ні|hay[ıi]r|hapana|` + negationWords + `(?:` + cancellationWords + `))$`)
 
 	// caseBoundary matches the start of a word in "PaymentCancelled".
 	caseBoundary = regexp.MustCompile(`(\p{Ll})(\p{Lu})`)

@@ -35,6 +35,13 @@ func (c Colour) IsRed() bool {
 	return c&^rgbMask == rgbColour && red-max(green, blue) >= minExcess && green-blue < max(maxHueError, (red-green)/2)
 }
 
+// IsPale reports whether c is an RGB colour near white, such as a pink.
+func (c Colour) IsPale() bool {
+	const minChannel = 0xb0
+	red, green, blue := c.getChannels()
+	return c&^rgbMask == rgbColour && min(red, green, blue) >= minChannel
+}
+
 // themePalette holds the accents of a workbook's theme, which are its colours from firstAccentIndex.
 type themePalette struct {
 	accents [6]Colour
