@@ -117,6 +117,12 @@ func (a Admin) SubmitChange(ctx context.Context, change chain.RosterChange, appr
 	if err := cmp.Or(statusErr, rosterErr); err != nil {
 		return nil, err
 	}
+	if roster.Epoch == change.Epoch+1 && holdsChange(roster, change) {
+		return roster, nil
+	} else if roster.Epoch > change.Epoch {
+		return nil, fmt.Errorf("change is for roster epoch %d, which this or another change has ended; "+
+			"check mixledger roster show, and propose it again only if it is missing", change.Epoch)
+	}
 	if _, err := DescribeChange(roster, change); err != nil {
 		return nil, err
 	}
@@ -143,6 +149,13 @@ func (a Admin) SubmitChange(ctx context.Context, change chain.RosterChange, appr
 		err = fmt.Errorf("another change ended roster epoch %d first; propose this one again", change.Epoch)
 	}
 	return next, err
+}
+
+// holdsChange reports whether roster has all effects of change. It cannot show those of Roles, which an earlier change may have set.
+func holdsChange(roster *chain.Roster, change chain.RosterChange) bool {
+	isRemoved := func(member chain.Member) bool { return slices.Contains(change.Remove, member.Name) }
+	repeated := chain.RosterChange{Epoch: roster.Epoch, Upsert: change.Upsert, Parameters: cmp.Or(change.Parameters, roster.Parameters)}
+	return change.Roles == nil && change.RestartHeight == 0 && !slices.ContainsFunc(roster.Members, isRemoved) && isResultOf(roster, roster, repeated)
 }
 
 // isResultOf ignores the mix key epoch in which the change was applied.

@@ -174,3 +174,27 @@ func TestRemovalIsRefusedWithoutAReachableQuorumUnlessTheCheckIsSkipped(t *testi
 		n.WaitForStatus(0, "the removal", func(status node.Status) bool { return status.Replica.TotalStake == 3 })
 	})
 }
+
+func TestRepeatedSubmissionSucceedsOnlyIfTheRosterHoldsTheChange(t *testing.T) {
+	inprocess.Run(t, 4, func(t *testing.T, n *inprocess.Network) {
+		admin := n.GetAdmin(0)
+		n.ConfirmPayment(n.OpenPhone(0), "before", 1, 10)
+		roster, err := admin.GetRoster(t.Context())
+		n.RequireNoError(err)
+		submitChange := func(options operator.ChangeOptions) error {
+			change, err := operator.BuildChange(roster, options)
+			n.RequireNoError(err)
+			_, err = admin.SubmitChange(t.Context(), change, approveChange(n, change, 0, 1, 2))
+			return err
+		}
+		name := roster.Members[3].Name
+		for range 2 {
+			n.RequireNoError(submitChange(operator.ChangeOptions{Stakes: map[string]uint64{name: 2}}))
+		}
+		for _, options := range []operator.ChangeOptions{
+			{Stakes: map[string]uint64{name: 3}}, {Remove: []string{name}}, {ParametersPath: writeTemporaryFile(t, `{"snapshot_blocks": 2}`)},
+		} {
+			requireError(t, submitChange(options), "this or another change has ended")
+		}
+	})
+}
