@@ -32,3 +32,6 @@ A language-model tester then repeated a redemption offline, since that has a rep
 **Cost.** A brief forward jump of most clocks voids the open proposals whose expiry it passes. The rejection says how to sign again.
 
 **Test.** `TestStepBackAfterALongHaltRevivesNoProposal`. It replaces `TestBriefJumpForwardVoidsNoProposal`, which required the opposite outcome for the same blocks.
+
+**Open.** `TestKnownIssueBriefJumpForwardVoidsAProposal` has that assertion again, after a language-model tester saw that it had no row. No rule satisfies both tests: execution is a function of the blocks, and both have a jump past
+the expiry and a step back, which differ only in which of the two was the true time. Each rule has been written and run, and each fails the other's test.

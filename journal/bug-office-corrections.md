@@ -36,7 +36,10 @@ digest whether or not every listed row took effect, so the ledger cannot accept 
 `TestOfflineCorrectionAfterAReversalNeedsAllRowsOfAFormat3Approval`.
 
 **An online correction that listed a reversed row exited 0** (a language-model tester). Only changed rows were compared with the payout, and online the reversed row is in the base. Every listed row now is:
-`TestCorrectionThatAddsAReversedRowAgainReportsIt`. A repeated `submit` describes the present payout, so it also names a row that was reversed after the correction.
+`TestCorrectionThatAddsAReversedRowAgainReportsIt`.
+
+**That fix made a repeated `submit` fail after a later reversal** (a language-model tester): it said that the correction had taken effect without the row. A payout does not store when a row was reversed, so
+for a correction that had executed before the command, reversed rows are now notes. Cost: that is also so if the reversal came first. Test: `TestRepeatedSubmissionOfACorrectionSucceedsAfterAReversal`.
 
 **The office did not name the upgrade once the validators ran the new version** (a language-model tester), and approvers then signed offline. Those validators refuse every proven method. The client now takes the
 format from the block that it has verified: `TestEndToEndNewOfficeSaysThatTheNetworkAwaitsItsUpgrade`.

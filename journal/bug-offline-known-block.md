@@ -17,4 +17,23 @@ from the approvers. `--known-block` is that input, and the description and the r
 
 **Replaced test.** `TestKnownIssueOverstatedKnownBlockRepeatsAnIssue` signed the false height directly, in bytes that equal those of approvers who saw that block. Its replacement runs the command.
 
-Two tests required the old cover. In `TestCorrectionGivesNoLaterApprovalACover` the last offline approval is now rejected, and in `TestWeeklyPayoutsNeedOnlyTheNameOfTheLatestPayout` the week after a correction signs its height.
+Two tests required the old cover. In `TestCorrectionGivesNoLaterApprovalACover` the last offline approval is now rejected, and in `TestWeeklyPayoutsNeedOneNameAndAKnownHeightAfterACorrection` the week after a correction signs its height.
+
+## Finds in those fixes
+
+**Found by** a language-model tester.
+
+| symptom | cause | fix | test |
+|---|---|---|---|
+| "week" and "next" were signed together, and "week" was signed again with another row before it executed. Both paid that row, also with `--known-block` | The named payout's first approval was never compared with the known height | A name covers no payout that was first approved above it | `TestNameCoversNoPayoutThatIsApprovedAfterTheKnownHeight` |
+| An offline correction with `--replaces` and an earlier `--known-block` was rejected, with the advice to pass `--replaces` | A known height made the ledger ignore the base salt | Either shows that the approvers saw the latest approval | `TestBaseSaltShowsAnApprovalAfterTheKnownHeight` |
+
+**Cost.** A `--known-block` from before the named payout's approval is rejected, so a week that needs the flag cannot be signed before the previous one has executed.
+
+**Open.** `TestKnownIssueOfflineNameCoversAFirstApprovalThatItsSignersDidNotSee`. Without the flag, the transaction and the state are those of approvers who saw the second version, so the ledger accepts both or neither.
+Neither was written and run: a name without a known height covered no payout of format 4. That passes this test, and fails at least eleven others, among them `TestOfflineApprovalsRepeatAWeeklyPayout`. It rejects
+every offline weekly command of 0.3.0 from the second week on, and no two weeks could be signed together. It was withdrawn. The guide prescribes the flag, and the proposal's description states what its absence means.
+
+**Not a wrong result: a fresh `--known-block` lets an equal issue execute.** The flag is the approvers' signed statement that they know the instructions up to that block, and it is the documented way to issue
+an equal amount again offline. The earlier issue had executed before the signatures, so this is not the case of two open issues, of which still only one executes. Online approvers can sign the same after a note.
+The former known issue was a block that did not exist yet, and so acknowledged an issue that executed after the signatures. The checksum refuses that.

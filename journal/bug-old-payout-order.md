@@ -41,3 +41,15 @@ The deletion of an old payout compares its rows with those of each other old one
 **Fix.** Format 4 compares it with every payout. **Cost.** Next week's approval, if open at the upgrade, is signed again with `--repeats`.
 
 **Test.** `TestOldProposalDoesNotRepeatAnUnfundedPayout`. Four tests used such a repetition as their set-up, and now use rows that no other payout pays.
+
+## Finds in those fixes
+
+**Found by** a language-model tester.
+
+| symptom | cause | fix | test |
+|---|---|---|---|
+| After an upgrade from 0.1.0, one forgotten name blocked the weekly file for good | Each old payout needs its own `--repeats`, which took only names, and the ledger has only IDs | `--repeats id:ID`, which the refusal prints. The prefix keeps a name of 16 digits a name | `TestRefusalNamesAnUnnamedPayoutByAnIDThatRepeatsAccepts` |
+| An open approval of 0.1.0 with 4,200 rows was reported as rejected, but its last 104 rows took effect and were paid | Kind 22 has no draft, and the office took one transaction's rejection for that of all | It is reported as partial, with the correction that completes it | `TestPartlyRejectedApprovalOfFormat1IsReportedAsPartial` |
+
+The ledger cannot reject such an approval whole: kind 22 signs no transaction count, so its last transaction equals a small approval. The rows that take effect are signed by two approvers and equal no other payout's.
+Undoing the comparison would pay a file twice again.

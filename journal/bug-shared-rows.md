@@ -46,3 +46,14 @@ those rows covers it, or a weekly file that happens to equal a forgotten week wo
 | `TestKnownIssueRowsBeyondTheKeptLimitAreForgotten` | A state of bounded size cannot tell all sets of paid rows apart, so it forgets one or rejects a row that was never paid. Only a state without a bound avoids both |
 
 `export payout FILE --name NAME` shows those rows from the blocks.
+
+## A whole deleted file was still paid again
+
+**Found by** a language-model tester, for a file with an unknown account and for a correction that omitted the paid rows.
+
+**Cause.** The digest was compared only if the payout's count and total matched, and those are of the resulting rows, not of the signed ones. Execution also drops an unknown account's row before hashing.
+
+**Fix.** Only digests are compared: that of the rows under the old payers, and the signed one. **Cost.** An approval hashes its rows once per set of payers among the deleted payouts (not measured).
+
+**Test.** `TestDeletedFileIsRecognisedIfItsApprovalHadOtherRows`. The version of a file before its correction has no digest left, so the proof above applies to it. An offline approval with both an unknown
+account and other payers matches neither digest, since a draft does not keep that row; the online review refuses it.

@@ -57,7 +57,7 @@ A block that was built before the expiry can still be committed after it, if a h
 | **Height 0, or `--known-block`** | Chosen. Any earlier equal issue rejects theirs, and the message names the flag |
 
 Height 0 would also reject every offline correction, and every offline weekly payout once an earlier week was corrected. So a correction then signs the salt of the approval that it replaces, and `--repeats`
-counts as knowledge of the named payout's first approval. A redemption keeps its repeat slot for the six-day rule, where a wrong clock can only reject too much or skip that extra check.
+counts as knowledge of the named payout's first approval. With a known height, the salt still counts, and a name [only up to that height](bug-offline-known-block.md). A redemption keeps its repeat slot for the six-day rule, where a wrong clock can only reject too much or skip that extra check.
 
 **A superseded freeze is signed again** by the waiting command. Otherwise a validator could prevent a freeze by showing a block from before the last unfreeze.
 At first any unfreeze superseded any freeze, and a tester's registrar kept an approver on a slow link from freezing. An unfreeze now supersedes only what it could have lifted.

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/console"
@@ -176,6 +177,9 @@ func (c *officeSubmitCommand) Run(ctx context.Context) error {
 			result, err = session.SubmitProposal(ctx, proposal)
 		}
 		if err == nil {
+			for _, warning := range result.Warnings {
+				fmt.Fprintln(os.Stderr, "Note:", warning)
+			}
 			printKnownBlock(session)
 		}
 		return err

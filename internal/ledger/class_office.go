@@ -80,7 +80,7 @@ type Revision struct {
 	// approvers saw it replace, or zero. The ledger rejects it if they are not the current ones.
 	Base, Digest                       chain.Hash
 	TransactionIndex, TransactionCount uint16
-	// BaseSalt is the Salt of the approval that approvers without a KnownHeight saw it replace, or zero.
+	// BaseSalt is the Salt of the approval that offline approvers saw it replace, or zero.
 	BaseSalt [8]byte
 	// Repeats holds the payouts whose rows the approvers agree to pay again. None is zero.
 	Repeats []PayoutID

@@ -2,6 +2,7 @@ package office
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -331,5 +332,74 @@ func TestReviewCountsThePaidRowsThatACorrectionOmits(t *testing.T) {
 		requireNoError(t, err)
 		requireError(t, office.PrepareCorrection(t.Context(), &action, true), "nor be removed")
 		requireError(t, submitAction(t, office, action), "were not removed")
+	})
+}
+
+func TestBaseSaltShowsAnApprovalAfterTheKnownHeight(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := apitest.Start(t, 5)
+		office := connectOffice(network, "approver-2")
+		requireNoError(t, submitAction(t, office, NewPayoutAction("other", []uint32{0}, buildList(4, 1))))
+		correction := NewPayoutAction("week", []uint32{0}, buildList(2, 2))
+		correction.KnownHeight = office.Client.GetVerifiedHeight()
+		first := approveAction(t, network.Genesis, NewPayoutAction("week", []uint32{0}, buildList(2, 1)))
+		_, err := office.SubmitProposal(t.Context(), first)
+		requireNoError(t, err)
+		correction.Replaces = &ReplacedApproval{Payers: first.Payers, Outputs: first.Outputs}
+		requireError(t, submitAction(t, office, correction), "new proposal")
+		correction.Replaces.Salt = first.Salt
+		_, err = office.ReviewAction(t.Context(), correction)
+		requireNoError(t, errors.Join(err, submitAction(t, office, correction)))
+	})
+}
+
+func TestRepeatedSubmissionOfACorrectionSucceedsAfterAReversal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, run := startPayout(t, buildList(2, 2))
+		office, correction := connectOffice(network, "approver-1"), NewPayoutAction(run.Name, []uint32{0}, buildList(2, 3))
+		_, err := office.RunPayout(t.Context(), run)
+		requireNoError(t, errors.Join(err, office.PrepareCorrection(t.Context(), &correction, true)))
+		proposal := approveAction(t, network.Genesis, correction)
+		_, submitError := office.SubmitProposal(t.Context(), proposal)
+		reversal, err := office.PrepareReversal(t.Context(), run.Name, 2, nil)
+		requireNoError(t, errors.Join(submitError, err, submitAction(t, office, reversal)))
+		result, err := office.SubmitProposal(t.Context(), proposal)
+		requireNoError(t, errors.Join(err, errors.Join(result.Rejections...)))
+		requireError(t, errors.Join(result.Warnings...), ledger.FormatAccount(2)+": "+reversedRowReason)
+	})
+}
+
+func TestRefusalNamesAnUnnamedPayoutByAnIDThatRepeatsAccepts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		office := connectOffice(apitest.Start(t, 5), "approver-2")
+		old, next := NewPayoutAction("pilot", []uint32{0}, buildList(2, 2)), NewPayoutAction("week", []uint32{0}, buildList(2, 2))
+		old.Kind = ledger.KindApprovePayout
+		requireNoError(t, submitAction(t, office, old))
+		id := fmt.Sprintf("id:%x", payout.DeriveID("pilot"))
+		_, err := office.ReviewAction(t.Context(), next)
+		requireError(t, err, "--repeats "+id)
+		next.SetRepeats([]string{id})
+		_, err = office.ReviewAction(t.Context(), next)
+		requireNoError(t, errors.Join(err, submitAction(t, office, next)))
+	})
+}
+
+// The first transaction repeats a row, and the second does not.
+func TestPartlyRejectedApprovalOfFormat1IsReportedAsPartial(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rowCount = ledger.MaxRows + 1
+		network := apitest.Start(t, 2+rowCount)
+		office, old := connectOffice(network, "approver-2"), NewPayoutAction("second", []uint32{0}, buildList(2, rowCount))
+		requireNoError(t, submitAction(t, office, NewPayoutAction("first", []uint32{0}, buildList(2, 1))))
+		old.Kind = ledger.KindApprovePayout
+		result, err := office.SubmitProposal(t.Context(), approveAction(t, network.Genesis, old))
+		if err != nil || !result.IsPartial || result.Outcomes[rowCount-1] != ledger.OutcomeConfirmed {
+			t.Fatalf("IsPartial is %t with the error %v, expected an approval of the last row", result.IsPartial, err)
+		}
+		requireError(t, errors.Join(result.Rejections...), "--api, --correct and --repeats")
+		correction := NewPayoutAction("second", []uint32{0}, buildList(2, rowCount))
+		correction.SetRepeats([]string{"first"})
+		requireNoError(t, office.PrepareCorrection(t.Context(), &correction, true))
+		requireNoError(t, submitAction(t, office, correction))
 	})
 }

@@ -21,7 +21,7 @@ import (
 )
 
 // ErrUnconfirmed reports that no outcome arrived within Office.Timeout.
-var ErrUnconfirmed = errors.New("unconfirmed: no outcome yet, and it may still execute; do not pay in another way, and repeat this command, which is safe")
+var ErrUnconfirmed = errors.New("unconfirmed: it may have executed, or may still; do not pay in another way, and repeat this command, which is safe")
 
 const (
 	// maxPendingBytes bounds what is submitted for one block: under half a second of a validator's home uplink.
@@ -166,6 +166,8 @@ type Result struct {
 	IsPartial bool
 	// WasExecuted reports that everything had executed before the call.
 	WasExecuted bool
+	// Warnings names the rows of a correction that had executed before the call, and that are reversed now.
+	Warnings []error
 
 	// paidRemovals is the element of Rejections that names the rows which a correction removes, but which are paid.
 	paidRemovals error
@@ -267,7 +269,14 @@ func (o *Office) submitProposal(
 	} else {
 		err = o.verifyCorrection(ctx, proposal.Action, &result)
 		result.listRejections(proposal.Outputs)
-		result.Rejections = append(result.Rejections, result.reversedRows...)
+		if result.WasExecuted { // The state does not show whether a reversal preceded the correction.
+			result.Warnings = result.reversedRows
+		} else {
+			result.Rejections = append(result.Rejections, result.reversedRows...)
+		}
+		if slices.Contains(result.Outcomes, ledger.OutcomeRepeatsEarlier) {
+			result.Rejections = append(result.Rejections, errors.New("to pay those rows again, approve the whole file under the same name with --api, --correct and --repeats"))
+		}
 		if result.paidRemovals != nil {
 			result.Rejections = append(result.Rejections, result.paidRemovals)
 		}
@@ -278,6 +287,10 @@ func (o *Office) submitProposal(
 
 // findWholeRejection returns the reason that applies to action rather than to one of its rows, if there is one.
 func (o *Office) findWholeRejection(ctx context.Context, action Action, outcomes []ledger.Outcome) error {
+	// A KindApprovePayout has no draft, so each of its transactions takes effect alone.
+	if action.Kind == ledger.KindApprovePayout && slices.Contains(outcomes, ledger.OutcomeConfirmed) {
+		return nil
+	}
 	for _, outcome := range outcomes {
 		switch {
 		case outcome == ledger.OutcomeExpired:

@@ -47,6 +47,9 @@ func connectOffice(network *apitest.Network, role string, addresses ...string) *
 
 func approveAction(t testing.TB, genesis *chain.Genesis, action Action) *Proposal {
 	proposal := NewProposal(genesis, action, time.Now().Add(time.Hour))
+	if action.Kind == ledger.KindApprovePayout { // Format 1 has no expiry.
+		proposal.ExpirySlot = 0
+	}
 	requireNoError(t, errors.Join(proposal.Approve(genesis, apitest.DeriveKey("approver-1")), proposal.Approve(genesis, apitest.DeriveKey("approver-2"))))
 	return proposal
 }

@@ -3,6 +3,7 @@ package office
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -18,10 +19,22 @@ import (
 // maxDescribedPayouts bounds the repeated payouts that a review downloads.
 const maxDescribedPayouts = 5
 
+// idPrefix marks a value of --repeats that is a payout's ID. The ledger has no name of a payout from before format 3.
+const idPrefix = "id:"
+
+// parseRepeatedID returns the ID of the payout that name, a value of --repeats, denotes.
+func parseRepeatedID(name string) ledger.PayoutID {
+	digits, hasPrefix := strings.CutPrefix(strings.ToLower(name), idPrefix)
+	if id, err := hex.DecodeString(digits); hasPrefix && err == nil && len(id) == len(ledger.PayoutID{}) {
+		return ledger.PayoutID(id)
+	}
+	return payout.DeriveID(name)
+}
+
 // SetRepeats makes the action name the payouts in names, whatever their order.
 func (a *Action) SetRepeats(names []string) {
 	compareIDs := func(x, y string) int {
-		return slices.Compare(payout.DeriveID(x).Append(nil), payout.DeriveID(y).Append(nil))
+		return slices.Compare(parseRepeatedID(x).Append(nil), parseRepeatedID(y).Append(nil))
 	}
 	names = slices.DeleteFunc(slices.SortedFunc(slices.Values(names), compareIDs), func(name string) bool { return name == "" })
 	names = slices.CompactFunc(names, func(x, y string) bool { return compareIDs(x, y) == 0 })
@@ -39,7 +52,7 @@ func (a Action) listRepeats() []string {
 
 func (a Action) listRepeatedIDs() (ids []ledger.PayoutID) {
 	for _, name := range a.listRepeats() {
-		ids = append(ids, payout.DeriveID(name))
+		ids = append(ids, parseRepeatedID(name))
 	}
 	return ids
 }
@@ -87,7 +100,7 @@ func (o *Office) collectRepeatReviews(
 // queryRepeats is reviewRepeats on one validator's word.
 func (o *Office) queryRepeats(ctx context.Context, action Action) ([]string, error) {
 	for _, name := range action.listRepeats() {
-		known, err := o.Client.GetPayout(ctx, payout.DeriveID(name))
+		known, err := o.Client.GetPayout(ctx, parseRepeatedID(name))
 		if err != nil || !known.IsApproved() {
 			return nil, errors.Join(fmt.Errorf("the payout %q of --repeats was not found", name), err)
 		}
@@ -130,16 +143,16 @@ func formatRepeatFlags(action Action, uncovered []system.Repeat) string {
 		case !repeat.NeedsName:
 		case slices.Contains(action.listRepeatedIDs(), repeat.ID):
 			isKnownLater = true
-		case payout.DeriveID(repeat.Name) == repeat.ID:
+		case parseRepeatedID(repeat.Name) == repeat.ID:
 			flags.WriteString(" --repeats " + strconv.Quote(repeat.Name))
 		default:
-			fmt.Fprintf(&flags, " --repeats NAME (of the payout with id %x)", repeat.ID)
+			fmt.Fprintf(&flags, " --repeats %s%x", idPrefix, repeat.ID)
 		}
 	}
 	if isKnownLater && action.KnownHeight == 0 {
 		flags.WriteString(", and with --api or --known-block: a correction has added or changed those rows, and this proposal does not show that its approvers knew")
 	} else if isKnownLater {
-		fmt.Fprintf(&flags, "; a correction has added those rows after block %d, on which this proposal is based", action.KnownHeight)
+		fmt.Fprintf(&flags, ", and with --api or a later --known-block: those rows were approved after block %d, on which this proposal is based", action.KnownHeight)
 	}
 	return flags.String()
 }
@@ -159,8 +172,10 @@ func (o *Office) describeRepeats(ctx context.Context, repeats []system.Repeat, a
 			label = fmt.Sprintf("%q, approved on %s", record.Name, formatSlot(o.Client.Genesis, record.ApprovalSlot))
 		}
 		_, paidCount, payableCount := record.CountEqualRows(added)
-		if record.IsDeletedCopy(added) {
-			paidCount = record.PaidCount
+		if record.HasOnlyDigest() && repeat.LatestRowCount > 0 {
+			notes = append(notes, fmt.Sprintf("the payout %s, was approved with this whole file and has paid %d rows%s, which the ledger no longer lists%s",
+				label, record.PaidCount, o.formatLastPayment(record), formatUncoveredRows(repeat)))
+			continue
 		}
 		notes = append(notes, fmt.Sprintf("the payout %s, has paid %d of these %d rows%s, and can pay %d more%s",
 			label, paidCount, added.ApprovedCount, o.formatLastPayment(record), payableCount, formatUncoveredRows(repeat)))

@@ -13,7 +13,7 @@ import (
 // Each week one household leaves and one joins. Three weeks in four have a correction, a reversal, or a closure after a
 // quarter of the rows. The remainder of that closure names the closed payout, and the next week names the remainder.
 // Only the week after a correction signs a known height.
-func TestWeeklyPayoutsNeedOnlyTheNameOfTheLatestPayout(t *testing.T) {
+func TestWeeklyPayoutsNeedOneNameAndAKnownHeightAfterACorrection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const weekCount, householdCount, amount = 16, 20, 10
 		network := apitest.Start(t, 1+weekCount+householdCount)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/system"
 )
 
 // approvalStep is an approval by the payer 0, and whether it must take effect.
@@ -299,4 +300,42 @@ func TestFileThatFormat3DeletedIsRecognised(t *testing.T) {
 
 	f, rows = startWithDeletedPayout(t)
 	f.requireSteps(false, approvalStep{"next", "", buildRows(1, 5, 3, 5), true}, approvalStep{"third", "next", rows, true})
+}
+
+// In both payouts, the count and the total differ from those of the signed rows.
+func TestDeletedFileIsRecognisedIfItsApprovalHadOtherRows(t *testing.T) {
+	f := newFormatFixture(t, chain.Format3, 4, 1000)
+	rows, whole := buildRows(1, 5, 9, 5), buildRows(1, 7, 2, 7, 3, 7)
+	signWhole := func(name string) ledger.Transaction {
+		return f.signUnsigned(ledger.UnsignedTransaction{
+			Kind: ledger.KindFundPayout, ExpirySlot: distantSlot, Payout: ledger.DerivePayoutID(name), Payers: []uint32{0}, Outputs: rows,
+			Revision: &ledger.Revision{Name: name, TransactionCount: 1, Digest: system.ComputeApprovalDigest([]uint32{0}, rows)},
+		})
+	}
+	f.requireOutcomes(signWhole("north"), ledger.OutcomeConfirmed, ledger.OutcomeUnknownAccount)
+	f.requireOutcomes(f.signRelease("north", 0, 1, 5), ledger.OutcomeConfirmed)
+	f.requireSteps(false, approvalStep{"south", "", whole, true})
+	f.requireOutcomes(f.signRelease("south", 0, 1, 7), ledger.OutcomeConfirmed)
+	f.requireSteps(false, approvalStep{"south", "", whole[1:], true})
+	f.requireOutcomes(f.signRelease("south", 0, 2, 7, 3, 7), ledger.OutcomeConfirmed, ledger.OutcomeConfirmed)
+	f.commitBlock(f.signClosure("north"), f.signClosure("south"))
+	f.close256Payouts()
+	f.setParent(1000, chain.Protocol{})
+	f.requireOutcomes(signWhole("north, final"), ledger.OutcomeRepeatsEarlier, ledger.OutcomeRepeatsEarlier)
+	f.requireApproval(approval{name: "south, final", payers: []uint32{1}, rows: whole[1:]}, ledger.OutcomeRepeatsEarlier)
+	f.requireSteps(false, approvalStep{"south, final", "south", whole[1:], true})
+}
+
+// repeatUnseenFirstApproval signs "next" before "week" has an approval, and returns an error if both then pay one row.
+func repeatUnseenFirstApproval(t *testing.T, isOffline bool) error {
+	f, rows := newFixture(t, 3, 100), buildRows(1, 5, 2, 5)
+	f.commitBlock()
+	delayed := f.signApproval(approval{name: "next", repeats: "week", payers: []uint32{0}, rows: rows, isOffline: isOffline})
+	f.requireSteps(false, approvalStep{"week", "", rows, true})
+	f.commitBlock(delayed...)
+	return f.findDoublePayment("week", "next", 2, 5)
+}
+
+func TestNameCoversNoPayoutThatIsApprovedAfterTheKnownHeight(t *testing.T) {
+	requireNoError(t, repeatUnseenFirstApproval(t, false))
 }

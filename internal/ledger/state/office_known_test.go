@@ -39,3 +39,23 @@ func TestKnownIssueRowsThatFormat3DeletedAreForgotten(t *testing.T) {
 	f, rows := startWithDeletedPayout(t)
 	knownissue.ExpectFailure(t, f.findConfirmation(f.signApproval(approval{name: "final", payers: []uint32{0}, rows: rows[:1]})...))
 }
+
+// TestNameCoversNoPayoutThatIsApprovedAfterTheKnownHeight has the same steps with a known height.
+func TestKnownIssueOfflineNameCoversAFirstApprovalThatItsSignersDidNotSee(t *testing.T) {
+	knownissue.ExpectFailure(t, repeatUnseenFirstApproval(t, true))
+}
+
+// The blocks are those of TestStepBackAfterALongHaltRevivesNoProposal, but here the jump is wrong and the last slot is right.
+func TestKnownIssueBriefJumpForwardVoidsAProposal(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.commitInSlots(9000)
+	open := f.signOnline(buildIssue(1, 9020))
+	f.commitInSlots(200_001, 200_002, 200_003, 9004)
+	var violation error
+	for _, transaction := range []ledger.Transaction{open, f.signUnsigned(buildIssue(2, 9020))} {
+		if outcome := f.commitBlock(transaction)[0].Outcomes[0]; outcome != ledger.OutcomeConfirmed {
+			violation = fmt.Errorf("outcome is %q, expected %q", outcome, ledger.OutcomeConfirmed)
+		}
+	}
+	knownissue.ExpectFailure(t, violation)
+}

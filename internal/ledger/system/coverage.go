@@ -19,11 +19,11 @@ func newCoverage(order *approvalOrder) *coverage {
 	return &coverage{approvalOrder: order, heights: make(map[ledger.PayoutID]uint64)}
 }
 
-// addNamed covers the payout with namedID for approvers who saw knownHeight. Without one, its name shows only that
-// they knew the block of its first approval.
+// addNamed covers the payout with namedID for approvers who saw knownHeight, unless its first approval is later.
+// Without a known height, its name counts as knowledge of the block of that approval.
 func (c *coverage) addNamed(namedID ledger.PayoutID, knownHeight uint64) {
 	named := c.payouts[namedID]
-	if !named.IsApproved() {
+	if !named.IsApproved() || knownHeight != 0 && named.approvalHeight > knownHeight {
 		return
 	}
 	c.namedIDs = append(c.namedIDs, namedID)

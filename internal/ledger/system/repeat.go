@@ -6,10 +6,12 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/codec"
 )
 
 // A row that another payout also pays may be next week's or a mistake, and only the approvers can tell. So an approval
@@ -132,10 +134,26 @@ func (p *Payout) isAdded(recipient uint32, row PayoutRow) bool {
 	return !row.Paid && row != p.GetRow(recipient)
 }
 
-// IsDeletedCopy reports whether p has paid rows of which none remains, and its latest approval had exactly those of candidate.
-func (p *Payout) IsDeletedCopy(candidate *Payout) bool {
-	return p.PaidCount > 0 && len(p.pages) == 0 && len(p.keptRows) == 0 && p.ApprovedCount == candidate.ApprovedCount &&
-		p.ApprovedTotal == candidate.ApprovedTotal && p.revisionDigest == ComputeApprovalDigest(p.Payers, candidate.ListApproved())
+// HasOnlyDigest reports whether p has paid rows of which only the digest of its latest approval remains.
+func (p *Payout) HasOnlyDigest() bool {
+	return p.PaidCount > 0 && len(p.pages) == 0 && len(p.keptRows) == 0 && p.isRevised()
+}
+
+// newDeletedCopyPredicate returns a function that reports whether a payout has only the digest of an approval with exactly
+// rows, or signedDigest. It hashes rows once per set of payers. The payout's count and total cannot narrow the search,
+// since before format 4 they may differ from those of the signed rows.
+func newDeletedCopyPredicate(rows *Payout, signedDigest chain.Hash) func(*Payout) bool {
+	digests, listRows := make(map[string]chain.Hash), sync.OnceValue(rows.ListApproved)
+	return func(other *Payout) bool {
+		if !other.HasOnlyDigest() {
+			return false
+		}
+		payers := string(codec.AppendAccountNumbers(nil, other.Payers))
+		if _, found := digests[payers]; !found {
+			digests[payers] = ComputeApprovalDigest(other.Payers, listRows())
+		}
+		return other.revisionDigest == digests[payers] || other.revisionDigest == signedDigest
+	}
 }
 
 // listAddedRecipients returns the accounts whose rows become payable if p gets rows.
@@ -214,6 +232,8 @@ type Repeat struct {
 type Acknowledgement struct {
 	Repeats     []ledger.PayoutID
 	KnownHeight uint64
+	// digest is Revision.Digest, which unlike the executed rows includes those of unknown accounts. A candidate has them all.
+	digest chain.Hash
 }
 
 // FindRepeats returns the payouts that an approval of the payout with id repeats, latest first. rows is a result of
@@ -236,6 +256,7 @@ func (s *State) findRepeats(ownID ledger.PayoutID, rows *Payout, signed Acknowle
 		}
 	}
 	ids := slices.DeleteFunc(slices.Clone(order.latestFirst), func(id ledger.PayoutID) bool { return id == ownID })
+	isDeletedCopy := newDeletedCopyPredicate(rows, signed.digest)
 	var isCounted []bool
 	if includesCovered {
 		isCounted = make([]bool, ledger.MaxAccounts)
@@ -246,7 +267,7 @@ func (s *State) findRepeats(ownID ledger.PayoutID, rows *Payout, signed Acknowle
 			continue
 		}
 		recipients := other.listRepeatedRecipients(present, rows)
-		if other.IsDeletedCopy(rows) && !covered.namesSuccessor(id, rows) {
+		if isDeletedCopy(other) && !covered.namesSuccessor(id, rows) {
 			recipients = present.listAddedRecipients(rows)
 		}
 		if len(recipients) == 0 && (present.IsApproved() || !other.hasSimilarName(rows.Name)) {
@@ -261,9 +282,9 @@ func (s *State) findRepeats(ownID ledger.PayoutID, rows *Payout, signed Acknowle
 			return []Repeat{repeat}
 		}
 		_, isCompleted := completed.listUncovered(id, recipients, rows)
-		isCompleted = isCompleted || other.IsDeletedCopy(rows) && completed.namesSuccessor(id, rows)
+		isCompleted = isCompleted || isDeletedCopy(other) && completed.namesSuccessor(id, rows)
 		if repeat.NeedsName = !isCovered && !isCompleted; repeat.NeedsName {
-			completed.addNamed(id, signed.KnownHeight)
+			completed.addNamed(id, max(signed.KnownHeight, other.approvalHeight))
 		}
 		for _, recipient := range recipients {
 			if !isCounted[recipient] {
@@ -280,5 +301,6 @@ func (e *Editor) hasUncoveredRepeat(contents *ledger.UnsignedTransaction, rows *
 	if e.protocol.Format < chain.Format4 {
 		return e.next.hasFormat3Repeat(contents, rows, log)
 	}
-	return len(e.next.findRepeats(contents.Payout, rows, Acknowledgement{contents.Revision.Repeats, contents.KnownHeight}, log, false)) > 0
+	signed := Acknowledgement{contents.Revision.Repeats, contents.KnownHeight, contents.Revision.Digest}
+	return len(e.next.findRepeats(contents.Payout, rows, signed, log, false)) > 0
 }

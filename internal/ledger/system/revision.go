@@ -56,13 +56,10 @@ func (p *Payout) acceptsBoundBase(contents *ledger.UnsignedTransaction, format c
 		(p.hasUsableDigest(format) && base == BindSource(p.revisionDigest, source) || base == BindSource(p.GetApprovalDigest(), source))
 }
 
-// HasUnknownRevision reports whether approvers who signed knownHeight, or without one baseSalt, did not see the latest
+// HasUnknownRevision reports whether approvers who signed knownHeight and baseSalt did not see the latest
 // revision of format 4. The base alone does not show a revision that a later one has undone.
 func (p *Payout) HasUnknownRevision(knownHeight uint64, baseSalt [8]byte) bool {
-	if knownHeight != 0 {
-		return p.revisionHeight > knownHeight
-	}
-	return p.revisionHeight != 0 && p.revisionSalt != baseSalt
+	return p.revisionHeight > knownHeight && p.revisionSalt != baseSalt
 }
 
 func (p *Payout) hasUsableDigest(format chain.Format) bool {
