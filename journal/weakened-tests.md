@@ -27,8 +27,8 @@ A language model that wrote none of these changes read every test, scenario and 
 | `TestReviewRefusesACorrectionThatBecomesARepetition` | **Deleted.** Restored for format 4, and passes. A correction that only withdraws rows is now accepted, and adds nothing |
 | The four `TestFormat3…` threshold tests | Same steps. The withdrawal had no case in format 4; added, and passes |
 | The record counts in `commitOptionalState` | Had become lower bounds; exact again |
-| `overload-small.toml` | Harder load, and a derived `drain_s`. **Its passing run had 46 payments a packet**, and order IDs have since left 25. At 25 the busiest phone needs 930 s, so the same formula gives `drain_s = 980`. Not rerun |
-| `carried*.toml`, the churn checkers | Stricter, since every payment needs an outcome. The two scenarios were not rerun |
+| `overload-small.toml` | Harder load, and a derived `drain_s`. **Its passing run had 46 payments a packet**, and order IDs have since left 25. At 25 the busiest phone needs 930 s, so the same formula gives `drain_s = 980`. [Run since](#second-reading-of-the-scenarios-and-ci-since-030) |
+| `carried*.toml`, the churn checkers | Stricter, since every payment needs an outcome. The two scenarios were [run since](#second-reading-of-the-scenarios-and-ci-since-030) |
 | 40 to 24 payments in one packet (two tests) | The recorded cost is 25, which they now require |
 | Two rows a payment in `TestStoreWithCommitsOf160Milliseconds…`; other recipients or `--repeat` in the wallet's list tests; the third sale of `TestSaleThatAReplacedKey…`; the weekly remainder; `TestApproverIsToldOfACorrection…` | Weaker by a recorded cost or change of rule. Each still asserts the rest |
 | `TestUnansweredRequestReachesFewExits…`, `TestOneDroppedPayment…` | Pinned exits reverse the first on purpose, and it still requires fresh exits for cover. The second compares the same datagrams |
@@ -38,6 +38,25 @@ A language model that wrote none of these changes read every test, scenario and 
 | The two tests of restored roles | Their steps changed; the original steps pass too |
 | Mesh restart, 400 ms | Unchanged in this range. The extra time is the challenge's round trip |
 | The other former known issues | The same right result. Some leave a narrower known issue, such as the offline seller, the colour and the decimal comma |
+
+## Second reading of the scenarios and CI since 0.3.0
+
+A language model that wrote none of these edits read them, and ran each scenario once at 008f56f. The 32 cores were shared, with load averages up to 615, and the disk was saturated during the first
+12 minutes of the first run and the first 8 of the second. Every record passed the benchmark's check with all payments confirmed. **None passed `bench invariants`**, and none was repeated on an idle machine.
+
+| scenario | last outcome after the load | `drain_s`, and in 0.3.0 | longest lag of a phone worker | `bench invariants` |
+|---|---|---|---|---|
+| `overload-small.toml` | 975 s | 980, 400 | 79.4 s | `missed_deadline` for 2,260,038 of 2,818,571 payments, by up to 79.4 s. `underfull_block` at heights 6 to 11, which were about 69% full |
+| `carried.toml` | 233 s | 900, 60 | 4.0 s | `missed_deadline` for 2 of 224,956, by up to 1.3 s |
+| `carried-long-outages.toml` | 1,382 s | 3,900, 60 | 3.2 s | `missed_deadline` for 2 of 224,956, by up to 1.5 s |
+
+The deadline counts from a payment's scheduled arrival, and no miss exceeds its run's lag. So the lag can explain them, but the record has no lag for each payment to prove it. The first run says nothing about deadlines or full blocks.
+
+| edit | verdict |
+|---|---|
+| `overload-small.toml` | **Justified, and as strict for the busiest phone, but weaker for the others.** Its packets held 23 payments and not 25, so it needs 101 and has 120 s for lost slots, in place of the intended 200. The limit stays. Only 32 phones, each with over 800 payments, ended after the 550 s of 0.3.0. But one limit covers all phones, so a network that drained 500 s later would pass too |
+| `carried.toml`, `carried-long-outages.toml` | **Justified and stricter.** Every payment now needs an outcome, and both runs would have failed at 60 s, during a wallet's documented delay. The limits are 3.9 and 2.8 times what the runs needed, so they detect a lost payment, and not one that waits too long |
+| `.ci/run` | The timeouts of 50 minutes bound no behaviour. The two ARM patterns together match every test. Emulation newly omits two tests and the expected failures, none of which 0.3.0 had, and they run natively. As strict |
 
 ## Restored
 
@@ -62,7 +81,7 @@ The other is **unexplained**. Its phone had no acknowledgement from 60 to 106 s,
 | test | why | now |
 |---|---|---|
 | `overload-small.toml` | With `sender_zipf = 0.25` the busiest phone has 2,306 payments, and its packet holds 46. That takes 510 s, and the original run ended at 350 s. | 0.25 again, and the original 200 s count from that phone's earliest finish: `drain_s = 560`. With 400 s, 235 of its payments were left, and it had sent 46 in each of the last 30 slots. With 560 s the record passed. One run each |
-| `carried.toml`, `carried-long-outages.toml` | They required no outcomes, and their 60 s are shorter than a wallet's deliberate delay. | `drain_s` of 900 and 3,900. Neither they nor `churn.toml` were rerun |
+| `carried.toml`, `carried-long-outages.toml` | They required no outcomes, and their 60 s are shorter than a wallet's deliberate delay. | `drain_s` of 900 and 3,900. `churn.toml` was not rerun |
 | Mesh restart, 250 to 400 ms | The challenge against replays added a round trip. 300 ms, which a reading had found sufficient, failed in 2 of 100 runs. | 400 ms |
 | `TestValueThatAMergedRangeHidesIsRefused` | Its fixture had the remark "cancelled", which now refuses the row. | A name in that cell; the same assertions |
 | The checker's case "unconfirmed payments with churn" | It asserted the exemption. | It requires `no_outcome` |
