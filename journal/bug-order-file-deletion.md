@@ -15,6 +15,8 @@ with a checksum in memory are read. A generation is also first written at 64 rec
 **Tried on paper.** Extents in the order of their allocation give a dense file, but a snapshot would then need 120,000 random reads on a host without page cache.
 Filling the holes writes 384 MB at the first payout.
 
-**Cost.** The file stays on disk while the validator is stopped. Installing a peer's snapshot still deletes the previous file.
+**Failed first.** A language-model tester made one sector of the kept file unreadable, and every start then failed at its write. A file with a failed write is now deleted.
 
-**Tests.** `TestRestartReusesTheOrderFileAndIgnoresItsContents`, `TestRecordsAreWrittenOnlyOnceThatSavesMemory`.
+**Cost.** The file stays on disk while the validator is stopped. A sector that has gone bad in it stops the validator once. Installing a peer's snapshot still deletes the previous file.
+
+**Tests.** `TestRestartReusesTheOrderFileAndIgnoresItsContents`, `TestRecordsAreWrittenOnlyOnceThatSavesMemory`, `TestScratchFileIsKeptOnlyWithoutAFailedWrite`.

@@ -6,6 +6,7 @@ import (
 	iofs "io/fs"
 	"slices"
 	"strings"
+	"sync/atomic"
 )
 
 const scratchPrefix = "scratch-"
@@ -16,6 +17,8 @@ type scratchFile struct {
 	name string
 	// pool is nil unless the file is from ScratchPool.OpenFile.
 	pool *ScratchPool
+	// hasFailed is set by a failed write. A bad sector would fail the next process's write too.
+	hasFailed atomic.Bool
 }
 
 // CreateScratchFile returns a new file for data that need not outlast the process. Close removes it. Calls for one
@@ -39,11 +42,19 @@ func openScratchFile(fs FS, name string, pool *ScratchPool) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &scratchFile{file, fs, name, pool}, nil
+	return &scratchFile{File: file, fs: fs, name: name, pool: pool}, nil
+}
+
+func (f *scratchFile) WriteAt(data []byte, offset int64) (int, error) {
+	count, err := f.File.WriteAt(data, offset)
+	if err != nil {
+		f.hasFailed.Store(true)
+	}
+	return count, err
 }
 
 func (f *scratchFile) Close() error {
-	if f.pool != nil && f.pool.keepsFiles {
+	if f.pool != nil && f.pool.keepsFiles && !f.hasFailed.Load() {
 		return f.File.Close()
 	}
 	closeError, removeError := f.File.Close(), f.fs.Remove(f.name)
@@ -105,5 +116,5 @@ func (p *ScratchPool) OpenFile() (File, error) {
 	return openScratchFile(p.fs, name, p)
 }
 
-// KeepFiles leaves the files that are closed from now on to the next process.
+// KeepFiles leaves the files that are closed from now on to the next process, except those with a failed write.
 func (p *ScratchPool) KeepFiles() { p.keepsFiles = true }

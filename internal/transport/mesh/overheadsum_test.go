@@ -12,11 +12,16 @@ import (
 
 const slowUplinkBitsPerSecond, maxFaultyCount = 5_000_000, 79
 
+// unknownInstances is all that a Watcher needs of its links to answer heartbeats.
+type unknownInstances struct{ peerwatch.Links }
+
+func (unknownInstances) GetInstance(chain.ValidatorID) uint64 { return 0 }
+
 // startSlowNode restarts node 0 with a slow uplink and a Watcher that answers heartbeats.
 func (n *testNetwork) startSlowNode() (node *testNode) {
 	watcher := peerwatch.New(peerwatch.Config{
 		Genesis: &chain.Genesis{Parameters: chain.Parameters{BlockInterval: 10 * time.Second}},
-		Clock:   peerwatch.NewClock(time.Now),
+		Clock:   peerwatch.NewClock(time.Now), Links: unknownInstances{},
 		Send: func(to chain.ValidatorID, reliable bool, message []byte) {
 			node.Send(uint16(to), egress.ClassMix, reliable, message)
 		},
