@@ -137,3 +137,18 @@ func TestKeyWhoseFirstRowWasHeldIsNotPaidAgain(t *testing.T) {
 		n.ExpectSpent(0, 16)
 	})
 }
+
+// Reading a long history takes hours, and no other decision is possible for a queued list.
+func TestCancelledListDoesNotWaitForTheHistory(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		n.executeCancels(0, 0, 280)
+		phone := n.restoreFromPhrase(0).enterList("random", buildList(3, 5))
+		phone.payHeldAgain("random")
+		phone.waitForStatus("random", StatusQueued, 0)
+		phone.requestCancel("random")
+		phone.waitForStatus("random", StatusHeld, 0)
+		phone.payAllHeld("random")
+		phone.waitForStatus("random", StatusConfirmed, time.Hour)
+		n.ExpectSpent(0, 15)
+	})
+}

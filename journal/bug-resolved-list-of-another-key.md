@@ -29,6 +29,6 @@ that of a whole list and a finished shorter one, after which every row is due. T
 **Still open.** A transaction that exceeds a page together with its outcomes stays undisclosed (`TestKnownIssueTransactionWithScatteredRejectionsIsNotDisclosed`). The wallet cannot derive rows from their digest, so it holds.
 A fix needs a query that asks for the transaction without its outcomes. That changes the protocol, and was not attempted.
 
-**Cost.** A new week after a restore needs `pay-all`, as do a retry or correction of it while they are held. `resolve pay` waits for the whole history also without `--id`. A second row for an account that another copy has paid is held.
+**Cost.** A new week after a restore needs `pay-all`, as do a retry or correction of it while they are held. `resolve pay` waits for the whole history also without `--id`; a cancellation ends that wait, and holds the list again. A second row for an account that another copy has paid is held.
 
 **Tests.** client/resolved_lists_test.go, `TestUndisclosedEntryHoldsAResolvedList`, and `TestHeldListOffersBothDecisions` for the page.

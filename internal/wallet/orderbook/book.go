@@ -191,6 +191,10 @@ func (b *Book) RequireCheck(order *Order) {
 func (b *Book) Cancel(order *Order) {
 	b.MarkChanged(order)
 	order.CancelRequested = true
+	if order.needsWholeHistory() && order.ComparisonEnd > 0 { // The reading can take hours, so the list is held again.
+		b.compareOrder(order)
+		b.holdIfExpired(order)
+	}
 	for _, transaction := range b.ListTransactions(order) {
 		b.replaceTransaction(transaction)
 		b.sendTransaction(transaction)
