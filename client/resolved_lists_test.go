@@ -152,3 +152,27 @@ func TestCancelledListDoesNotWaitForTheHistory(t *testing.T) {
 		n.ExpectSpent(0, 15)
 	})
 }
+
+// Version 0.3.0 stored a resolved and started list like one without HasRandomKey, and its account without a key.
+func TestUpgradedListIsHeldAfterAnotherCopyHasFinishedIt(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		upgraded, rows := n.connectPhone(0, lossless), buildList(200, 5)
+		upgraded.pay("week", rows...)
+		n.WaitUntil("the list has started", recoveryTimeout, func() bool {
+			payment, err := upgraded.GetPayment("week")
+			return err == nil && payment.Rows[0].Status == StatusConfirmed
+		})
+		n.Require(upgraded.Close())
+		record := readWallet(upgraded, func(w *wallet) accountRecord { return accountRecord{w.book.Account, w.account} })
+		record.PublicKey = nil
+		n.Require(upgraded.config.Store.Commit(map[string][]byte{accountKey: encodeRecord(record)}))
+
+		other := n.restoreFromPhrase(0)
+		other.payAndConfirm("single", newOutput(1, 1)) // It shows that the later entries are of the present key.
+		other.enterList("random", rows).payUnpaidAccounts("random", len(n.ListExecuted(0)[0].Outputs))
+		n.Require(other.Close())
+		upgraded.start()
+		n.Require(n.checkSpent(200*5+1, 0))
+		upgraded.waitForStatus("week", StatusHeld, 0)
+	})
+}

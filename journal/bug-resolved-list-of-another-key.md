@@ -23,6 +23,13 @@
 A row that the key's own part rejected is dismissed if its account was paid since. A part also counts as the key's if it has the tag
 of its first row's index, because a resolved list can now start after a held row.
 
+**Two later finds** of a language-model tester, on real processes:
+
+| how it showed | fix |
+|---|---|
+| A list that 0.3.0 had resolved and started was never held after the upgrade, and paid 1,080 of 1,200 rows that another copy had paid | Every partly executed list of an earlier release gets `HasStarted` (`TestUpgradedListIsHeldAfterAnotherCopyHasFinishedIt`). Its start's index is unknown, so resolving it dismisses every account that another copy has ever paid |
+| The guide advised `pay-all` if any row read Already paid. After a key replacement and a second lost phone, that paid 120 of 1,080 twice | It requires one ID and key throughout, and the file's first rows |
+
 **Still open.** If earlier weeks paid the same accounts and no tag matches, no decision finishes an interrupted list (`TestKnownIssueInterruptedLaterWeekOfAnotherKeyIsNotFinished`). A history of one whole list and one full part is also
 that of a whole list and a finished shorter one, after which every row is due. The wallet gets the same input, and the right results differ. The user must supply the remaining rows.
 

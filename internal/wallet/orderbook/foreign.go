@@ -42,6 +42,13 @@ type ForeignPart struct {
 // loadForeign marks everything up to ForeignEnd as unread if an earlier release stored the account, and any withheld
 // entry. It resets KeyStart if the account's key is another one.
 func (b *Book) loadForeign() {
+	for _, order := range b.Orders {
+		// Version 0.3.0 kept no trace of a resolved list's start, so any of its partly executed lists may have had one.
+		if len(b.PublicKey) == 0 && !order.FinalAt.IsZero() && order.getCheckOfRows() == ledger.CheckTags {
+			b.MarkChanged(order)
+			order.HasStarted = true
+		}
+	}
 	if len(b.PublicKey) == 0 && b.ForeignEnd > 0 {
 		b.Unread, b.ReplacedEnd = []IndexRange{{0, b.ForeignEnd}}, b.ForeignEnd
 		for _, order := range b.Orders {
