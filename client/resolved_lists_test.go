@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/bilvana/mixledger/internal/ledger"
 )
 
 func (p *testPhone) payAllHeld(key string) {
@@ -174,5 +176,32 @@ func TestUpgradedListIsHeldAfterAnotherCopyHasFinishedIt(t *testing.T) {
 		upgraded.start()
 		n.Require(n.checkSpent(200*5+1, 0))
 		upgraded.waitForStatus("week", StatusHeld, 0)
+	})
+}
+
+// Without HasRandomKey, as in version 0.3.0, the ledger does not check the recipients of the signed parts.
+func TestResolvedListVoidsTheUncheckedPartsOfAnotherCopy(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		original, rows := n.connectPhone(0, lossless), append(buildList(240, 1), buildList(230, 2)[120:]...)
+		original.pay("week", rows...)
+		n.WaitUntil("the list has started", recoveryTimeout, func() bool { return len(n.ListExecuted(0)) > 0 })
+		time.Sleep(slotLength / 2)
+		n.Update(func() { n.Validators[0].IsCensoring = true })
+		n.WaitUntil("every part is signed", recoveryTimeout, func() bool {
+			payment, err := original.GetPayment("week")
+			return err == nil && payment.Rows[349].TransactionID != ""
+		})
+		signed := original.listSigned()
+		n.Require(original.Close())
+		n.Update(func() { n.Validators[0].IsCensoring = false })
+
+		restored := n.restoreFromPhrase(0).enterList("random", rows[330:])
+		restored.payHeldAgain("random")
+		restored.waitForStatus("random", StatusConfirmed, recoveryTimeout)
+		n.execute(signed[len(signed)-1])
+		time.Sleep(settleTimeout)
+		if count := n.countCredits()[ledger.Output{Recipient: 239, Amount: 2}]; count != 1 {
+			n.t.Errorf("the last row is paid %d times, expected 1", count)
+		}
 	})
 }
