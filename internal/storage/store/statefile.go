@@ -159,6 +159,8 @@ func (s *StateFile) writeCopies(sequence uint64, value []byte) error {
 	file := s.files[sequence%2]
 	encoded := encodeFrame(kindState, sequence, value)
 	copySize := (int64(len(encoded)) + pageSize - 1) / pageSize * pageSize
+	// A write of less than a page first reads that page, and so cannot replace an unreadable sector.
+	encoded = append(encoded, make([]byte, copySize-int64(len(encoded)))...)
 	if err := file.Truncate(2 * copySize); err != nil {
 		return err
 	}
