@@ -167,7 +167,7 @@ func (f *scanFlags) submitCode(ctx context.Context, command wallet.Command) (err
 			fmt.Fprint(standardOutput, wallet.FormatPayment(summary))
 		}
 		if summary.ShowsCode && !f.JSON {
-			fmt.Fprintf(standardOutput, "The old code is void. Show this one:\n%s\n", summary.Code)
+			fmt.Fprintf(standardOutput, "The receipt is for another code. Have this one carried:\n%s\n", summary.Code)
 		}
 		isCancelled := summary.CancelRequested && summary.Status == client.StatusCancelled
 		if !summary.IsSettled && !isCancelled {
