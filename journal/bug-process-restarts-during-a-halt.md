@@ -14,4 +14,7 @@ as before. A stale disk and an unconfirmed copy make no such claim.
 **Cost.** One byte in a reply. A rolled-back validator that no witness of that third exposes can confirm another disk before the quorum's witnesses expose it. The other disk is then
 still at most one block behind.
 
+**Open.** A later tester moved one validator during the halt, and then restarted two. A copy makes no claim before a quorum has replied, so the chain again needed the seventh.
+Letting it claim would weaken the check of restored backups, and was not attempted: `TestKnownIssueValidatorThatMovesDuringAHaltConfirmsNoDisk`.
+
 **Tests.** `TestProcessRestartsDuringAHaltDoNotNeedEveryMember`, `TestRestoredDisksDoNotConfirmEachOtherBesideLessThanATrustedThird`.

@@ -10,6 +10,7 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/consensus/signer"
+	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
@@ -363,6 +364,28 @@ func TestProcessRestartsDuringAHaltDoNotNeedEveryMember(t *testing.T) {
 	n.nodes[4].start()
 	n.nodes[5].start()
 	n.runToHeight(n.getHeight()+2, time.Minute)
+}
+
+func TestKnownIssueValidatorThatMovesDuringAHaltConfirmsNoDisk(t *testing.T) {
+	n := startNetwork(t, 7)
+	n.runBlocks(2)
+	for _, node := range n.nodes[4:] {
+		node.stop()
+	}
+	n.nodes[0].isCopy = true
+	for _, index := range []int{0, 1, 0} {
+		n.runFor(slotLength)
+		takeBackups(n.nodes[index])()
+	}
+	n.runFor(slotLength)
+	n.nodes[4].start()
+	n.nodes[5].start()
+	height := n.getHeight()
+	var violation error
+	if n.runFor(time.Minute); n.nodes[2].getHeight() < height+2 {
+		violation = fmt.Errorf("six of seven validators run, and the height is %d, expected at least %d", n.nodes[2].getHeight(), height+2)
+	}
+	knownissue.ExpectFailure(t, violation)
 }
 
 // The last two blocks are only on validator 6, which is down. Validators 0 and 1 have missed them, and keep running.
