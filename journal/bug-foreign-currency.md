@@ -29,3 +29,17 @@ food parcel. The reader treats "50 X each" and "50 Y each" alike, so it pays the
 [shown to the approver](bug-cancelled-rows.md).
 
 **Tests.** `payout/currency_test.go` and `label_test.go`; `TestKnownIssueSlangForACurrencyInATitleIsIgnored` is expected to fail.
+
+## Finds in the fix of the false refusals
+
+**Found by** a language-model tester.
+
+| symptom | cause | fix |
+|---|---|---|
+| Under "Unit: 1000 USD for all amounts" or "in 1000 USD per household", the row 1.5 paid 1.50 | Any power of ten before "for", "per" or "each" counted as a rate | Only 100 before "per" or "each" does |
+| "Moneda extranjera", "local-currency amounts" and "Paid in Kenyan currency" were accepted | The list of phrases was too narrow | It has "foreign" in each of its languages, plurals, any space or hyphen, and "in", one or two words and "currency" |
+| "MARS 2027" was refused on an ARS network | It was read as millions, like "MUSD" | Before a year it is a month |
+
+**Cost.** "Unit: 1000 USD per household" is refused also where it is a rate, and "Paid in digital currency" needs the header `amount (USD)`.
+
+**Tests.** `TestScaleBeforeACurrencyOrAnUnnamedCurrencyIsRefused` and `TestFrenchMarchIsNoScale`.

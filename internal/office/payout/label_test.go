@@ -118,6 +118,9 @@ func TestScaleBeforeACurrencyOrAnUnnamedCurrencyIsRefused(t *testing.T) {
 			"Thousands of dollars", "Unit: 1000 USD", "Paid in local currency",
 			"Week 2 thousands of US dollars", "Week 2: thousand USD", "Week 2,Milliers de dollars", "Unit:,USD 1000", "\"Figures in 1,000 dollars\"",
 			"Week 2 in KUSD", "Local currency", "Paiement en monnaie locale", "Выплата в местной валюте", "المبالغ بالعملة المحلية", "Payout in national currency for week 2",
+			"Unit: 1000 USD for all amounts", "Unit: 1000 USD per row", "Unit: 100 USD for all amounts", "\"Payments in 1,000 USD for week 2\"",
+			"Cash transfers in 1000 USD per household", "Pagos en moneda extranjera", "Montants en monnaie étrangère", "Montants en devises locales",
+			"Week 2 local-currency amounts", "Paid in Kenyan currency", "Paid in the currency of Kenya", "Local\u00a0 currencies", "\"Local\ncurrency\"",
 		},
 		"total 50.00.": {
 			"Hundreds of households", "Unit: Cash team", "Unit: 100", "Unit: USD", "\"Unit: Cash team, $100 each\"", "Total: two thousand dollars",
@@ -130,6 +133,13 @@ func TestScaleBeforeACurrencyOrAnUnnamedCurrencyIsRefused(t *testing.T) {
 		}
 	}
 	requireResult(t, "stated currency", []byte(fillAccounts("Paid in local currency\naccount,amount (USD)\n$A,50")), dollarOptions, "total 50.00.")
+}
+
+func TestFrenchMarchIsNoScale(t *testing.T) {
+	options := dollarOptions
+	options.Currency.Code = "ARS"
+	requireResult(t, "month", buildTitledList("MARS 2027"), options, "total 50.00.")
+	requireResult(t, "millions", buildTitledList("Week 2 in MARS"), options, "row 1: the file names the currency")
 }
 
 func TestTitleAndFooterBeyondTheirLimitAreRefused(t *testing.T) {

@@ -43,6 +43,8 @@ type markFinder struct {
 	legendRowsByFont map[sheet.Colour]int
 	// legendRowsBySample holds the rows that say so if the fill of one of their empty cells distinguishes a payment.
 	legendRowsBySample map[sheet.Colour]int
+	// lastSampleRow is the greatest row in legendRowsBySample, or 0.
+	lastSampleRow int
 }
 
 func newMarkFinder(layout *layout) markFinder {
@@ -61,11 +63,12 @@ func (f *markFinder) collectLegend(row sheet.Row, text string) {
 	if !legendSubject.MatchString(foldRemark(text)) {
 		return
 	}
-	if legendColour.MatchString(text) || slices.ContainsFunc(row.Cells, func(cell sheet.Cell) bool { return cell.Colours.Fill != 0 }) {
+	isSampleLabel := len(row.EmptyFills) > 0 && cancellationHeader.MatchString(strings.Trim(foldRemark(text), " =:,"))
+	if isSampleLabel || legendColour.MatchString(text) || slices.ContainsFunc(row.Cells, func(cell sheet.Cell) bool { return cell.Colours.Fill != 0 }) {
 		f.legendRow = row.Number
 	}
 	for _, empty := range row.EmptyFills {
-		f.legendRowsBySample[empty.Fill] = row.Number
+		f.legendRowsBySample[empty.Fill], f.lastSampleRow = row.Number, max(f.lastSampleRow, row.Number)
 	}
 	for _, cell := range row.Cells {
 		if cell.Colours.Font != 0 {
@@ -148,7 +151,9 @@ func (r *listReader) checkColours(payments []record) {
 	// A mark that every row has distinguishes none.
 	maps.DeleteFunc(r.marks.rowsByMark, func(_ colourMark, rows []int) bool { return len(rows) == r.marks.rowCount })
 	for mark := range r.marks.rowsByMark {
-		r.marks.legendRow = max(r.marks.legendRow, r.marks.legendRowsBySample[mark.colours.Fill])
+		if mark.colours.Fill != 0 { // Its shade may differ from the sample's.
+			r.marks.legendRow = max(r.marks.legendRow, r.marks.lastSampleRow)
+		}
 	}
 	isMarked := make(map[int]bool)
 	if r.marks.legendRow != 0 {

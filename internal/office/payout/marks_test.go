@@ -193,6 +193,12 @@ func TestColourOfAnEmptyCellCountsWithALegend(t *testing.T) {
 		"empty sample in the footer": reviseWorkbook(t, buildColouredList(t, ".y..", "A", "A", "= cancelled"), func(file *excelize.File) error {
 			return setCellFill(file, "B7", "FFFF00")
 		}),
+		"alternate rows in another shade": reviseWorkbook(t, buildColouredList(t, ".y.y", "A", "C", "= cancelled"), func(file *excelize.File) error {
+			return setCellFill(file, "B7", "FFFF99")
+		}),
+		"sample in another shade": reviseWorkbook(t, buildColouredList(t, ".y..", "A", "A", "= cancelled by the office"), func(file *excelize.File) error {
+			return setCellFill(file, "B7", "FFFF99")
+		}),
 		"empty sample in the title": reviseWorkbook(t, buildColouredList(t, "y...", "A", "A", ""), func(file *excelize.File) error {
 			return errors.Join(file.InsertRows("Week 1", 1, 1), setCellFill(file, "A1", "FFFF00"), file.SetCellStr("Week 1", "B1", "= Annule"))
 		}),

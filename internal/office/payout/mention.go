@@ -19,6 +19,8 @@ const (
 	// scaleWords make an amount a multiple or a fraction of the currency.
 	scaleWords = `cents?|centimes|centavos|céntimos|pence|fils|piast(?:er|re)s|kobo|paisa|paise|(?:minor|smallest) units?|` +
 		`hundreds|thousands?|millions?|lakhs?|milliers|millones|'?000'?s?|x ?10+|k`
+	// wordSeparator matches white space or a hyphen between two words.
+	wordSeparator = `(?:[\s\pZ]+|\p{Pd})`
 	// maxMentionTextSize bounds the text of one row that is searched for currencies.
 	maxMentionTextSize = 8192
 	// maxSurroundingTextSize bounds the text of all title and footer rows.
@@ -49,10 +51,14 @@ var (
 	powerOfTen = regexp.MustCompile(`\b1(?:(?:, ?|[. ])?000|00+)+\b`)
 	// unnamedCurrency matches a reference to a currency by its country's relation to the reader. A word for currency alone
 	// is no evidence: "No currency conversion applies" is a clean title.
-	unnamedCurrency = regexp.MustCompile(`(?i)\b(?:local|national|domestic|foreign) currency\b|\b(?:monnaie|devise|moneda|moeda) (?:locale?|na[tc]ionale?)\b|` +
-		`(?:местн|национальн|місцев|національн)\pL+ валют\pL|عملة (?:ال)?محلية`)
+	unnamedCurrency = regexp.MustCompile(`(?i)\b(?:local|national|domestic|foreign)` + wordSeparator + `curr(?:ency|encies)?\b|` +
+		`\bin` + wordSeparator + `(?:\pL+` + wordSeparator + `){1,2}currenc(?:y|ies)\b|` +
+		`\b(?:monnaie|devise|moneda|moeda)s?` + wordSeparator + `(?:(?:loc|na[tc]ion)a(?:le?s?|is)|[ée]trang[èe]res?|extranjeras?|estrangeiras?|du pays)\b|` +
+		`(?:местн|национальн|иностранн|місцев|національн|іноземн)\pL+` + wordSeparator + `валют\pL|عملة` + wordSeparator + `(?:ال)?(?:محلية|[أا]جنبية)`)
 	// rateSuffix matches the text after an amount that is no unit, as in "100 USD per household".
-	rateSuffix = regexp.MustCompile(`(?i)^\s*(?:per|each|for)\b`)
+	rateSuffix = regexp.MustCompile(`(?i)^\s*(?:per|each)\b`)
+	// frenchMarch matches a date whose month also spells millions of ARS.
+	frenchMarch = regexp.MustCompile(`^MARS 20\d\d\b`)
 	// properNameHeader matches the header of a column whose values, such as "Lira", name a location or a person.
 	properNameHeader = regexp.MustCompile(`^(?:(?:district|region|town|city|village|camp|location)(?: name)?|(?:first |last |family |sur)?name)$`)
 	// signOff matches "Amounts approved by", which a person's name follows.
@@ -168,8 +174,10 @@ func findScale(text string, network amount.Currency) string {
 	text = amount.NormalizeDigits(text[:min(len(text), maxMentionTextSize)])
 	if match := unitField.FindStringSubmatch(text); match != nil {
 		label := findDeclaredLabel("currency: "+match[1]+match[2], network)
-		if unit := strings.Trim(powerOfTen.ReplaceAllString(label, ""), " ."); powerOfTen.MatchString(label) &&
-			!rateSuffix.MatchString(strings.TrimPrefix(match[1]+match[2], label)) && (amount.IsSpelling(unit) || network.HasUnit(unit)) {
+		// A multiplier of 1000 or more is a scale, whatever follows it.
+		multiplier := powerOfTen.FindString(label)
+		isRate := multiplier == "100" && rateSuffix.MatchString(strings.TrimPrefix(match[1], label))
+		if unit := strings.Trim(powerOfTen.ReplaceAllString(label, ""), " ."); multiplier != "" && !isRate && (amount.IsSpelling(unit) || network.HasUnit(unit)) {
 			return label
 		}
 	}
@@ -177,7 +185,7 @@ func findScale(text string, network amount.Currency) string {
 	terms := network.SplitTerms(text)
 	for index, term := range terms {
 		if word := text[term.Start:term.End]; amount.IsCode(word[1:]) && word[1:] == network.Code && strings.ContainsAny(word[:1], "kKmM") &&
-			!slices.Contains(wordLikeCodes, network.Code) {
+			!slices.Contains(wordLikeCodes, network.Code) && !frenchMarch.MatchString(getContext(text, term.Start)) {
 			return word // such as "KUSD"
 		}
 		if match := scale.FindString(getContext(text, term.Start)); match != "" {
