@@ -26,6 +26,7 @@ Two tests required the old cover. In `TestCorrectionGivesNoLaterApprovalACover` 
 | symptom | cause | fix | test |
 |---|---|---|---|
 | "week" and "next" were signed together, and "week" was signed again with another row before it executed. Both paid that row, also with `--known-block` | The named payout's first approval was never compared with the known height | A name covers no payout that was first approved above it | `TestNameCoversNoPayoutThatIsApprovedAfterTheKnownHeight` |
+| A name that covered nothing for that reason was inherited, so the approval after it paid that payout's row again | The first approval stored every name that was approved at its execution | It stores only the names that cover, by the same predicate. No encoding changes | `TestNameThatCoveredNothingIsNotInherited` |
 | An offline correction with `--replaces` and an earlier `--known-block` was rejected, with the advice to pass `--replaces` | A known height made the ledger ignore the base salt | Either shows that the approvers saw the latest approval | `TestBaseSaltShowsAnApprovalAfterTheKnownHeight` |
 
 **Cost.** A `--known-block` from before the named payout's approval is rejected, so a week that needs the flag cannot be signed before the previous one has executed.

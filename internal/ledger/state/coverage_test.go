@@ -339,3 +339,12 @@ func repeatUnseenFirstApproval(t *testing.T, isOffline bool) error {
 func TestNameCoversNoPayoutThatIsApprovedAfterTheKnownHeight(t *testing.T) {
 	requireNoError(t, repeatUnseenFirstApproval(t, false))
 }
+
+func TestNameThatCoveredNothingIsNotInherited(t *testing.T) {
+	f, rows := newFixture(t, 3, 100), buildRows(1, 5, 2, 5)
+	f.commitBlock()
+	delayed := f.signApproval(approval{name: "next", repeats: "week", payers: []uint32{0}, rows: rows[:1]})
+	f.requireSteps(false, approvalStep{"week", "", rows[1:], true})
+	f.requireOutcomes(delayed[0], ledger.OutcomeConfirmed)
+	f.requireSteps(false, approvalStep{"third", "next", rows, false}, approvalStep{"fourth", "next", rows[:1], true})
+}

@@ -19,11 +19,16 @@ func newCoverage(order *approvalOrder) *coverage {
 	return &coverage{approvalOrder: order, heights: make(map[ledger.PayoutID]uint64)}
 }
 
+// isCoveredByName reports whether p, which may be nil, has a first approval that is not above a non-zero knownHeight.
+func (p *Payout) isCoveredByName(knownHeight uint64) bool {
+	return p.IsApproved() && (knownHeight == 0 || p.approvalHeight <= knownHeight)
+}
+
 // addNamed covers the payout with namedID for approvers who saw knownHeight, unless its first approval is later.
 // Without a known height, its name counts as knowledge of the block of that approval.
 func (c *coverage) addNamed(namedID ledger.PayoutID, knownHeight uint64) {
 	named := c.payouts[namedID]
-	if !named.IsApproved() || knownHeight != 0 && named.approvalHeight > knownHeight {
+	if !named.isCoveredByName(knownHeight) {
 		return
 	}
 	c.namedIDs = append(c.namedIDs, namedID)

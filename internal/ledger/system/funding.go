@@ -145,8 +145,8 @@ func (e *Editor) FundPayout(
 		payout.ApprovalNumber, payout.ApprovalSlot = uint64(e.next.OfficeLog.count)+1, e.getSlot()
 	}
 	if isNew && e.protocol.Format >= chain.Format4 {
-		isUnapproved := func(id ledger.PayoutID) bool { return !e.next.Payouts[id].IsApproved() }
-		payout.approvalHeight, payout.repeatedIDs = e.height, slices.DeleteFunc(slices.Clone(contents.Revision.Repeats), isUnapproved)
+		isUncovered := func(id ledger.PayoutID) bool { return !e.next.Payouts[id].isCoveredByName(contents.KnownHeight) }
+		payout.approvalHeight, payout.repeatedIDs = e.height, slices.DeleteFunc(slices.Clone(contents.Revision.Repeats), isUncovered)
 	}
 	payout.Name = rows.Name
 	e.replaceApproval(payout, rows, contents)

@@ -72,7 +72,7 @@ type format4Fields struct {
 	approvalHeight, revisionHeight uint64
 	// revisionSalt is the Salt of the revision at revisionHeight.
 	revisionSalt [8]byte
-	// repeatedIDs holds the approved payouts that the first approval named, or the result of storeInferredNames.
+	// repeatedIDs holds the payouts that the first approval covered by name, or the result of storeInferredNames.
 	repeatedIDs []ledger.PayoutID
 	// rowSources holds the paid rows that an account other than Source has funded.
 	rowSources []rowSource
