@@ -57,3 +57,6 @@ those rows covers it, or a weekly file that happens to equal a forgotten week wo
 
 **Test.** `TestDeletedFileIsRecognisedIfItsApprovalHadOtherRows`. The version of a file before its correction has no digest left, so the proof above applies to it. An offline approval with both an unknown
 account and other payers matches neither digest, since a draft does not keep that row; the online review refuses it.
+
+**A refusal said that such a week "has paid 0 of these 4 rows"** (a language-model tester). Only the latest copy had the note on deleted rows, and the others were compared with rows that no longer exist.
+Every payout with only a digest now has that note. Test: `TestNoteOnDeletedRowsHasThePayoutsPaidCount`.

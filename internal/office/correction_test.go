@@ -12,6 +12,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/system"
 	"github.com/bilvana/mixledger/internal/office/api/apitest"
 	"github.com/bilvana/mixledger/internal/office/payout"
 )
@@ -402,4 +403,27 @@ func TestPartlyRejectedApprovalOfFormat1IsReportedAsPartial(t *testing.T) {
 		requireNoError(t, office.PrepareCorrection(t.Context(), &correction, true))
 		requireNoError(t, submitAction(t, office, correction))
 	})
+}
+
+func TestNoteOnDeletedRowsHasThePayoutsPaidCount(t *testing.T) {
+	// The revision digest follows the fields of format 1, which a candidate has after the size of its name.
+	empty := new(system.Payout)
+	encoded := empty.Encode()
+	encoded[len(empty.EncodeCandidate())-1] = 1
+	record, err := system.DecodePayout(encoded)
+	requireNoError(t, err)
+	record.PaidCount = 4
+	const deleted, wholeFile = "has paid 4 rows, which the ledger no longer lists", "was approved with this whole file and "
+	for _, test := range []struct {
+		repeat   system.Repeat
+		expected string
+	}{
+		{system.Repeat{LatestRowCount: 4}, wholeFile + deleted},
+		{system.Repeat{UncoveredRowCount: 4, NeedsName: true}, wholeFile + deleted},
+		{system.Repeat{NeedsName: true}, deleted},
+	} {
+		if text := formatPaidRows(record, test.repeat, system.NewCandidate("", []ledger.Output{{Recipient: 2, Amount: 5}}), ""); text != test.expected {
+			t.Errorf("%+v: text is %q, expected %q", test.repeat, text, test.expected)
+		}
+	}
 }

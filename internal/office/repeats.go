@@ -171,19 +171,26 @@ func (o *Office) describeRepeats(ctx context.Context, repeats []system.Repeat, a
 		if record.IsFunded() {
 			label = fmt.Sprintf("%q, approved on %s", record.Name, formatSlot(o.Client.Genesis, record.ApprovalSlot))
 		}
-		_, paidCount, payableCount := record.CountEqualRows(added)
-		if record.HasOnlyDigest() && repeat.LatestRowCount > 0 {
-			notes = append(notes, fmt.Sprintf("the payout %s, was approved with this whole file and has paid %d rows%s, which the ledger no longer lists%s",
-				label, record.PaidCount, o.formatLastPayment(record), formatUncoveredRows(repeat)))
-			continue
-		}
-		notes = append(notes, fmt.Sprintf("the payout %s, has paid %d of these %d rows%s, and can pay %d more%s",
-			label, paidCount, added.ApprovedCount, o.formatLastPayment(record), payableCount, formatUncoveredRows(repeat)))
+		notes = append(notes, fmt.Sprintf("the payout %s, %s%s",
+			label, formatPaidRows(record.Payout, repeat, added, o.formatLastPayment(record)), formatUncoveredRows(repeat)))
 	}
 	if omittedCount := len(repeats) - len(notes); omittedCount > 0 {
 		notes = append(notes, fmt.Sprintf("%d further payouts share at most %d rows each with this one", omittedCount, repeats[len(notes)].LatestRowCount))
 	}
 	return notes, nil
+}
+
+// formatPaidRows describes what record, the payout of repeat, has paid of the rows in added. Deleted rows cannot be compared.
+func formatPaidRows(record *system.Payout, repeat system.Repeat, added *system.Payout, lastPayment string) string {
+	if !record.HasOnlyDigest() {
+		_, paidCount, payableCount := record.CountEqualRows(added)
+		return fmt.Sprintf("has paid %d of these %d rows%s, and can pay %d more", paidCount, added.ApprovedCount, lastPayment, payableCount)
+	}
+	text := fmt.Sprintf("has paid %d rows%s, which the ledger no longer lists", record.PaidCount, lastPayment)
+	if repeat.LatestRowCount == 0 && repeat.UncoveredRowCount == 0 { // Only the name is similar.
+		return text
+	}
+	return "was approved with this whole file and " + text
 }
 
 // formatUncoveredRows names the accounts for which repeat rejects an approval, if there are any.
