@@ -153,7 +153,9 @@ func (a Admin) SubmitChange(ctx context.Context, change chain.RosterChange, appr
 
 // holdsChange reports whether roster has all effects of change. It cannot show those of Roles, which an earlier change may have set.
 func holdsChange(roster *chain.Roster, change chain.RosterChange) bool {
-	isRemoved := func(member chain.Member) bool { return slices.Contains(change.Remove, member.Name) }
+	isRemoved := func(member chain.Member) bool {
+		return slices.Contains(change.Remove, member.Name) && findMember(change.Upsert, member.Name) < 0
+	}
 	repeated := chain.RosterChange{Epoch: roster.Epoch, Upsert: change.Upsert, Parameters: cmp.Or(change.Parameters, roster.Parameters)}
 	return change.Roles == nil && change.RestartHeight == 0 && !slices.ContainsFunc(roster.Members, isRemoved) && isResultOf(roster, roster, repeated)
 }

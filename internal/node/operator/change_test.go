@@ -48,3 +48,17 @@ func TestFileWithASecondJSONValueIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestRosterHoldsAChangeThatRemovesAndAddsOneName(t *testing.T) {
+	roster := chaintest.NewNetwork(t, 5, chain.GetDefaultParameters("")).Directory.Roster
+	rekeyed := chaintest.NewValidator("rekeyed").Member
+	rekeyed.Name = roster.Members[4].Name
+	change := chain.RosterChange{Epoch: roster.Epoch, Remove: []string{rekeyed.Name}, Upsert: []chain.Member{rekeyed}}
+	next, err := roster.Apply(change, 1, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if before, after := holdsChange(roster, change), holdsChange(next, change); before || !after {
+		t.Errorf("holdsChange is %t before the change and %t after it, expected false and true", before, after)
+	}
+}
