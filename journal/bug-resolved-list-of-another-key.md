@@ -27,8 +27,21 @@ of its first row's index, because a resolved list can now start after a held row
 
 | how it showed | fix |
 |---|---|
-| A list that 0.3.0 had resolved and started was never held after the upgrade, and paid 1,080 of 1,200 rows that another copy had paid | Every partly executed list of an earlier release gets `HasStarted` (`TestUpgradedListIsHeldAfterAnotherCopyHasFinishedIt`). Its start's index is unknown, so resolving it dismisses every account that another copy has ever paid |
+| A list that 0.3.0 had resolved and started was never held after the upgrade, and paid 1,080 of 1,200 rows that another copy had paid | Every partly executed list of an earlier release gets `HasStarted` (`TestUpgradedListIsHeldAfterAnotherCopyHasFinishedIt`). |
 | The guide advised `pay-all` if any row read Already paid. After a key replacement and a second lost phone, that paid 120 of 1,080 twice | It requires one ID and key throughout, and the file's first rows |
+
+**Three finds in those fixes,** by a language-model tester, on real processes:
+
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| After a lost phone's `resolve pay` and `pay-all`, the file without one line paid 20 of 20 new accounts again | The key's first transaction did not have row 0, and its tag was tried only at the row's index in the present file | The key's first use is at most the earliest of the parts that cover the file without a gap from row 0 (`findFirstOfAdjacentParts`). The one tag after the last part can match by chance, as that of row 0 can, and rows are then dismissed | `TestEditedListSkipsAPartThatWasResolvedBeforeTheFirst` |
+| `pay-all` dismissed the 720 unpaid rows of a list that 0.3.0 had started | Without `ExecutionIndex`, every earlier week counted as paid since its start | The upgrade sets it to `ForeignEnd`. An earlier start is read again as a foreign entry, and lowers it | `TestUpgradedListSkipsOnlyTheAccountsPaidSinceItsStart` |
+| `pay-all` of a correction paid 1 of 2 rows that the lost phone had corrected | Only the correction's own key was searched | Rows stay held if their accounts were paid since the first foreign use of the list's key (`holdAccountsPaidSinceList`), also by a later week or for a second row of the account. It waits for the whole history, except for a code: requiring that first left a code held, since it is signed offline. If the read entries show no such use, `pay-all` pays them | `TestPayAllOfACorrectionHoldsTheAccountsPaidSinceItsList`, `TestPayAllOfACorrectionWaitsForEveryUnreadTransaction` |
+
+**Still open.** If unpaid rows precede a part of `resolve pay` and the file's lines then move, nothing gives that part's first row (`TestKnownIssueEditedListMissesAPartAfterHeldRows`). Trying every index was not attempted:
+by calculation, the 24-bit tags of 60,000 indexes match one of an earlier week's 500 parts with a probability of 83%, which would stop most new weeks.
+
+**Still open.** `pay-all` of a correction finds no start of a list that this copy began, or one without an ID or of a replaced key (`TestKnownIssuePayAllOfACorrectionMissesTheStartOfItsList`). This follows from the code, and was not run on real processes. Passing on the own list's `ExecutionIndex` could fix the first case, and was not attempted.
 
 **Still open.** If earlier weeks paid the same accounts and no tag matches, no decision finishes an interrupted list (`TestKnownIssueInterruptedLaterWeekOfAnotherKeyIsNotFinished`). A history of one whole list and one full part is also
 that of a whole list and a finished shorter one, after which every row is due. The wallet gets the same input, and the right results differ. The user must supply the remaining rows.

@@ -35,8 +35,11 @@ func (o *Order) isResolvedList() bool {
 
 // needsWholeHistory reports whether the order is a resolved list from which any foreign entry may remove a row.
 func (o *Order) needsWholeHistory() bool {
-	return o.isResolvedList() && (!o.PaysAllAccounts || !o.IsKeyNew || !o.FinalAt.IsZero())
+	return o.isResolvedList() && (!o.PaysAllAccounts || !o.IsKeyNew || !o.FinalAt.IsZero() || o.isAmendment() && o.IsSentByPhone())
 }
+
+// isAmendment reports whether the order is a retry or correction of the list with the key of o.List.
+func (o *Order) isAmendment() bool { return o.List != nil && o.List.Key != o.Key }
 
 func (b *Book) requireComparison(order *Order) {
 	if order.needsComparison() && b.ForeignEnd > 0 {
@@ -119,6 +122,8 @@ func (b *Book) compareOrder(order *Order) {
 		b.adoptForeignOutcomes(order, false)
 		if order.isResolvedList() && !order.PaysAllAccounts {
 			b.holdPaidAccounts(order)
+		} else if order.isResolvedList() {
+			b.holdAccountsPaidSinceList(order)
 		}
 		if isComplete && order.IsSentByPhone() && order.HasRow(StatusQueued) {
 			b.voidForeignParts(order)

@@ -47,6 +47,8 @@ func (b *Book) loadForeign() {
 		if len(b.PublicKey) == 0 && !order.FinalAt.IsZero() && order.getCheckOfRows() == ledger.CheckTags {
 			b.MarkChanged(order)
 			order.HasStarted = true
+			// Any part of it before ForeignEnd is read again below, and listPartsSinceStart then starts at that part.
+			order.ExecutionIndex = cmp.Or(order.ExecutionIndex, b.ForeignEnd)
 		}
 	}
 	if len(b.PublicKey) == 0 && b.ForeignEnd > 0 {

@@ -113,7 +113,8 @@ type Order struct {
 	// this one amends: it is not compared with earlier entries.
 	BaseCount     uint64 `json:"base_count,omitempty"`
 	FirstCompared uint64 `json:"first_compared,omitempty"`
-	// ExecutionIndex is that of the sent entry with the order's first outcome, or 0 if an earlier release stored that.
+	// ExecutionIndex is that of the sent entry with the order's first outcome. If an earlier release stored that,
+	// it is 0 or set by loadForeign.
 	ExecutionIndex uint64 `json:"execution_index,omitempty"`
 	// HasSeenForeign is set once the Book has found foreign entries after the order was entered.
 	HasSeenForeign bool `json:"seen_foreign,omitempty"`

@@ -3,6 +3,7 @@ package orderbook
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -14,17 +15,33 @@ import (
 
 // holdPaidAccounts holds each queued row whose account a foreign entry has paid, or may have.
 func (b *Book) holdPaidAccounts(order *Order) {
-	isAccountPaid := map[uint32]bool{}
+	var parts []ForeignPart
 	for _, entry := range b.Foreign {
 		if len(entry.Parts) == 0 {
 			b.changeRows(order, StatusQueued, StatusHeld)
 			return
 		}
-		for _, part := range entry.Parts {
-			for index, row := range part.Rows {
-				if outcome := part.Outcomes[index]; isPaid(outcome) || outcome == ledger.OutcomePaidOtherAmount {
-					isAccountPaid[row.Recipient] = true
-				}
+		parts = append(parts, entry.Parts...)
+	}
+	holdAccountsOfParts(order, parts)
+}
+
+// holdAccountsPaidSinceList holds each queued row of a retry or correction whose account a foreign entry has paid since
+// another copy began the list with the key of order.List.
+func (b *Book) holdAccountsPaidSinceList(order *Order) {
+	if order.isAmendment() {
+		list := &Order{Key: order.List.Key, Seed: b.deriveSeed(order.List.Key, 0), Rows: order.Rows}
+		holdAccountsOfParts(order, b.listPartsSinceStart(list))
+	}
+}
+
+// holdAccountsOfParts holds each queued row whose account one of parts has paid.
+func holdAccountsOfParts(order *Order, parts []ForeignPart) {
+	isAccountPaid := map[uint32]bool{}
+	for _, part := range parts {
+		for index, row := range part.Rows {
+			if outcome := part.Outcomes[index]; isPaid(outcome) || outcome == ledger.OutcomePaidOtherAmount {
+				isAccountPaid[row.Recipient] = true
 			}
 		}
 	}
@@ -112,6 +129,7 @@ func (b *Book) listPartsSinceStart(order *Order) (parts []ForeignPart) {
 	if !isUsed {
 		return nil
 	}
+	firstIndex = min(firstIndex, b.findFirstOfAdjacentParts(identity))
 	bySequence, followsKey := func(a, b *ForeignEntry) int { return cmp.Compare(a.Sequence, b.Sequence) }, false
 	for _, entry := range slices.SortedFunc(slices.Values(b.Foreign), bySequence) {
 		for _, part := range entry.Parts {
@@ -123,6 +141,35 @@ func (b *Book) listPartsSinceStart(order *Order) (parts []ForeignPart) {
 		}
 	}
 	return parts
+}
+
+// findFirstOfAdjacentParts returns the lowest entry index among the key's foreign parts that cover its file without a
+// gap from row 0 on, or math.MaxUint64. Their tags do not depend on the order's rows, and a resolved list pays them in
+// any sequence. Of parts with equal tags it takes the latest, so that a match by chance with an older list is ignored.
+func (b *Book) findFirstOfAdjacentParts(identity orderIdentity) uint64 {
+	type partLocation struct {
+		entryIndex uint64
+		rowCount   int
+	}
+	locations, firstIndex := map[string]partLocation{}, uint64(math.MaxUint64)
+	for _, entry := range b.Foreign {
+		for _, part := range entry.Parts {
+			if len(part.ID) == 0 && entry.Index >= locations[string(part.Tag)].entryIndex {
+				locations[string(part.Tag)] = partLocation{entry.Index, len(part.Rows)}
+			}
+		}
+	}
+	for _, seed := range identity.seeds {
+		for firstRow := 0; ; {
+			tag := computeTag(seed, Span{FirstRow: firstRow})
+			location := locations[string(tag[:])]
+			if location.rowCount == 0 {
+				break
+			}
+			firstIndex, firstRow = min(firstIndex, location.entryIndex), firstRow+location.rowCount
+		}
+	}
+	return firstIndex
 }
 
 // findPartsOfKey reports for each part whether it is of the order's key. It tries three first rows, so that a match by

@@ -2,9 +2,12 @@ package orderbook
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
@@ -95,4 +98,80 @@ func TestUndisclosedEntryHoldsAResolvedList(t *testing.T) {
 			t.Errorf("%s: the row is %s, expected %s", name, order.Rows[15].Status, test.expected)
 		}
 	}
+}
+
+// Version 0.3.0 stored no ExecutionIndex. Its own parts before ForeignEnd are read as foreign ones.
+func TestUpgradedListSkipsOnlyTheAccountsPaidSinceItsStart(t *testing.T) {
+	otherPart := paidPart{otherKeyRow, 10}
+	for name, test := range map[string]struct {
+		parts      []paidPart
+		foreignEnd uint64
+		expected   Status
+	}{
+		"paid before the start":   {[]paidPart{otherPart}, 1, StatusQueued},
+		"paid before a read part": {[]paidPart{otherPart, firstPart, unrelatedPart}, 3, StatusQueued},
+		"paid after a read part":  {[]paidPart{unrelatedPart, firstPart, otherPart}, 3, StatusDismissed},
+		"paid after the upgrade":  {[]paidPart{unrelatedPart, otherPart}, 1, StatusDismissed},
+	} {
+		book, order := buildResolvedList(0, 20, test.parts...)
+		book.Orders, book.ForeignEnd, order.FinalAt = []*Order{order}, test.foreignEnd, time.Unix(1, 0)
+		book.loadForeign()
+		if book.adoptForeignRows(order); order.Rows[15].Status != test.expected {
+			t.Errorf("%s: the row is %s, expected %s", name, order.Rows[15].Status, test.expected)
+		}
+	}
+}
+
+// Accounts 100 to 109 were paid before the list began, and 110 to 119 by another copy's correction of it.
+func TestPayAllOfACorrectionHoldsTheAccountsPaidSinceItsList(t *testing.T) {
+	book, order := buildResolvedList(100, 20, paidPart{otherKeyRow, 100}, firstPart, paidPart{otherKeyRow, 110})
+	order.Key, order.Seed, order.List = "correction", nil, &ListLink{Key: order.Key}
+	book.assignSeed(order)
+	order.IsResolved, order.PaysAllAccounts = true, true
+	if book.compareOrder(order); order.Rows[5].Status != StatusQueued || order.Rows[15].Status != StatusHeld {
+		t.Errorf("the rows are %s and %s, expected queued and held", order.Rows[5].Status, order.Rows[15].Status)
+	}
+}
+
+// The key paid rows 10 to 19 by ResolveHeld, and then rows 0 to 9 by PayAllHeld. The order lacks the file's first row.
+func TestEditedListSkipsAPartThatWasResolvedBeforeTheFirst(t *testing.T) {
+	book, order := buildResolvedList(1, 29, paidPart{otherKeyRow, 20}, paidPart{10, 10}, firstPart)
+	if book.adoptForeignRows(order); order.Rows[15].Status != StatusConfirmed && order.Rows[15].Status != StatusDismissed {
+		t.Errorf("the paid row is %s, expected confirmed or dismissed", order.Rows[15].Status)
+	}
+	if order.Rows[25].Status != StatusQueued {
+		t.Errorf("the row of an earlier week is %s, expected queued", order.Rows[25].Status)
+	}
+}
+
+// The key has paid only rows 10 to 19, by ResolveHeld. The order lacks the file's first row.
+func TestKnownIssueEditedListMissesAPartAfterHeldRows(t *testing.T) {
+	book, order := buildResolvedList(1, 19, paidPart{10, 10})
+	order.IsResolved, order.PaysAllAccounts = true, true
+	var violation error
+	if book.compareOrder(order); order.Rows[15].Status == StatusQueued {
+		violation = errors.New("the paid row is queued, expected held or final")
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+// A correction has IsKeyNew, but its list may have begun before the latest maxAwaitedEntries entries.
+func TestPayAllOfACorrectionWaitsForEveryUnreadTransaction(t *testing.T) {
+	book, order := buildResolvedList(0, 2)
+	book.Unread, order.ComparisonEnd, order.List = []IndexRange{{0, 1}}, 2*maxAwaitedEntries, &ListLink{Key: "list"}
+	order.IsResolved, order.PaysAllAccounts, order.IsKeyNew = true, true, true
+	if count := book.countAwaited(order); count != 1 {
+		t.Errorf("%d entries are awaited, expected 1", count)
+	}
+}
+
+// Another copy's correction has paid the accounts, and no foreign part has a tag of the list's key.
+func TestKnownIssuePayAllOfACorrectionMissesTheStartOfItsList(t *testing.T) {
+	book, order := buildResolvedList(0, 20, paidPart{otherKeyRow, 10})
+	order.IsResolved, order.PaysAllAccounts, order.List = true, true, &ListLink{Key: "list"}
+	var violation error
+	if book.compareOrder(order); order.Rows[15].Status == StatusQueued {
+		violation = errors.New("the corrected row is queued, expected held or final")
+	}
+	knownissue.ExpectFailure(t, violation)
 }
