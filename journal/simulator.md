@@ -202,3 +202,9 @@ Test: `replica.TestRestartCertifiesABlockAgainBelowAWitness`.
 **Seed 55,987: a snapshot deleted the last copies of its block.** Only the adversary committed block 9. It served the snapshot of height 9 and stopped. The honest signers installed the snapshot, which deleted
 their candidate logs, so the chain continued but nobody could backfill block 9. A validator that holds the snapshot's block as a candidate now commits that block with the snapshot's certificate.
 Test: `replica.TestSnapshotOfAHeldCandidateKeepsTheBlock`.
+
+## A mutation that depended on one seed
+
+"A restart releases without horizons" was detected first by seed 25,785, which took most of the CI's time. Changes to the probe's messages altered every run, and then
+none of the 30,000 seeds detected it. The condition is still needed, so the simulator now has that schedule: one validator alone saves a restart block, votes
+above it, and is wiped. All of 400 seeds then detect the mutation, and 1,000 pass without it. The other mutations keep their seeds and limits.

@@ -19,6 +19,7 @@ const (
 	incidentTurnover                  // every genesis member is replaced, and a successor is then wiped
 	incidentAbandonedRestart          // a third starts with empty disks, approves a restart, and gets its disks back
 	incidentLostLock                  // all lose power, and the only locked validator its copy of the block
+	incidentWipeAfterRestart          // never drawn; see restartwipe.go
 )
 
 // drawIncident turns some runs with independent faults into runs with an incident, unless random is nil.
@@ -64,6 +65,8 @@ func (sim *simulation) scheduleIncident() {
 		sim.scheduleAfter(third+sim.drawDuration(third), sim.abandonRestart)
 	case incidentLostLock:
 		sim.scheduleAfter(sim.drawDuration(third), sim.loseLockedBlock)
+	case incidentWipeAfterRestart:
+		sim.scheduleAfter(2*time.Second+sim.drawDuration(5*time.Second), sim.wipeAfterRestart)
 	}
 }
 

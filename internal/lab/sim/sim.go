@@ -56,6 +56,8 @@ type Options struct {
 	ForksOnly bool
 	// StallsOnly skips the seeds whose run has no stalls, and so no restarts.
 	StallsOnly bool
+	// WipesAfterRestart gives every seed the schedule of restartwipe.go.
+	WipesAfterRestart bool
 
 	// These are for tests, and do change the events. drawsNoIncident keeps a seed's independent faults, and needsIncident
 	// skips the seeds without one. script may modify the scenario and schedule events.
@@ -159,6 +161,11 @@ func (sim *simulation) initialize() (err error) {
 	}
 	if sim.scenario, err = generateScenario(sim.random, incidentRandom); err != nil {
 		return err
+	}
+	if sim.options.WipesAfterRestart {
+		if err := sim.selectWipeAfterRestart(); err != nil {
+			return err
+		}
 	}
 	if sim.options.script != nil {
 		sim.options.script(sim)

@@ -107,3 +107,18 @@ func TestTwoCompleteSnapshotsCauseNoRequestStorm(t *testing.T) {
 		t.Fatal(result.Violation)
 	}
 }
+
+// The mutation "restart releases without horizons" must fail on the same schedule.
+func TestRestartBlockDoesNotReleaseAValidatorThatVotedAfterIt(t *testing.T) {
+	wipeCount := 0
+	for seed := range uint64(20) {
+		result := Run(seed, Options{WipesAfterRestart: true})
+		if result.Violation != nil {
+			t.Errorf("seed %d: %v", seed, result.Violation)
+		}
+		wipeCount += int(result.Counters[eventWipeAfterRestart])
+	}
+	if wipeCount < 10 {
+		t.Errorf("%d of 20 runs lost a disk after a restart block, expected at least 10", wipeCount)
+	}
+}

@@ -18,16 +18,17 @@ import (
 const garbageCollectionPercent = 1600
 
 type seedRange struct {
-	First      uint64 `default:"0" help:"First seed."`
-	Count      uint64 `default:"1000" help:"Number of seeds."`
-	ForksOnly  bool   `help:"Disable the checks of single votes and certificates."`
-	StallsOnly bool   `help:"Skip the seeds without stalled heights and restarts."`
+	First             uint64 `default:"0" help:"First seed."`
+	Count             uint64 `default:"1000" help:"Number of seeds."`
+	ForksOnly         bool   `help:"Disable the checks of single votes and certificates."`
+	StallsOnly        bool   `help:"Skip the seeds without stalled heights and restarts."`
+	WipesAfterRestart bool   `help:"Give every seed one schedule: a disk is lost right after a restart block."`
 }
 
 type runCommand struct{ seedRange }
 
 func (c *runCommand) Run(ctx context.Context) error {
-	options := sim.Options{ForksOnly: c.ForksOnly, StallsOnly: c.StallsOnly}
+	options := sim.Options{ForksOnly: c.ForksOnly, StallsOnly: c.StallsOnly, WipesAfterRestart: c.WipesAfterRestart}
 	summary := sim.RunSeeds(ctx, c.First, c.Count, runtime.GOMAXPROCS(0), options)
 	if err := summary.WriteReport(os.Stdout); err != nil {
 		return err
@@ -39,12 +40,13 @@ func (c *runCommand) Run(ctx context.Context) error {
 }
 
 type traceCommand struct {
-	Seed      uint64 `arg:""`
-	ForksOnly bool   `help:"Disable the checks of single votes and certificates."`
+	Seed              uint64 `arg:""`
+	ForksOnly         bool   `help:"Disable the checks of single votes and certificates."`
+	WipesAfterRestart bool   `help:"As for run."`
 }
 
 func (c *traceCommand) Run() error {
-	if violation := sim.Run(c.Seed, sim.Options{Trace: os.Stdout, ForksOnly: c.ForksOnly}).Violation; violation != nil {
+	if violation := sim.Run(c.Seed, sim.Options{Trace: os.Stdout, ForksOnly: c.ForksOnly, WipesAfterRestart: c.WipesAfterRestart}).Violation; violation != nil {
 		return violation
 	}
 	return nil

@@ -78,7 +78,8 @@ func (c *mutateCommand) runMutant(ctx context.Context, m mutation, executablePat
 		// The exit status is non-zero whenever a seed fails, so the report decides.
 		report, _ = exec.CommandContext(ctx, executablePath, "run", "--first", strconv.FormatUint(c.First+offset, 10),
 			"--count", strconv.FormatUint(min(batchSize, c.Count-offset), 10), "--forks-only="+strconv.FormatBool(c.ForksOnly),
-			"--stalls-only="+strconv.FormatBool(c.StallsOnly)).Output()
+			"--stalls-only="+strconv.FormatBool(c.StallsOnly),
+			"--wipes-after-restart="+strconv.FormatBool(c.WipesAfterRestart || m.name == horizonsMutationName)).Output()
 		detection = c.findDetection(m, report)
 	}
 	return report, detection

@@ -14,6 +14,9 @@ type mutation struct {
 // sourceEdit replaces the single occurrence of original in the file at path, relative to the module root.
 type sourceEdit struct{ path, original, replacement string }
 
+// horizonsMutationName is the mutation that runs with sim.Options.WipesAfterRestart.
+const horizonsMutationName = "restart releases without horizons"
+
 var mutations = []mutation{
 	{"no lock", sim.ViolationFork, []sourceEdit{
 		{"internal/consensus/tendermint/rules.go", "received.valid && lockPermits", "received.valid && (lockPermits || true)"},
@@ -57,7 +60,7 @@ var mutations = []mutation{
 	{"stale validator needs no intact third", sim.ViolationFork, []sourceEdit{
 		{"internal/consensus/signer/restart.go", "return !s.IsStale() ||", "return true ||"},
 	}},
-	{"restart releases without horizons", sim.ViolationFork, []sourceEdit{
+	{horizonsMutationName, sim.ViolationFork, []sourceEdit{
 		{"internal/consensus/signer/guard.go", " && p.intactReply.Horizon <= height", ""},
 	}},
 	{"unchecked quorum confirms a disk", sim.ViolationRollback, []sourceEdit{
