@@ -28,7 +28,7 @@ func (w connectedWallet) AwaitsHeader() bool {
 }
 
 func (w connectedWallet) HandleHeader() error {
-	if !w.hasCheckedClock.Swap(true) {
+	if !w.hasCheckedClock.Load() {
 		w.storeFirstSession()
 	}
 	return w.retryAnswers()

@@ -32,11 +32,12 @@ func (w *wallet) loadOnlineTime() {
 	w.packets.connectedAt = time.Now()
 }
 
-// storeFirstSession runs at the first header, since the app may be closed before its first packet.
+// storeFirstSession takes effect once, in the first session, since the app may be closed before its first packet.
+// A header can precede that session: a backup entry sends one while it is only the standby.
 func (w *wallet) storeFirstSession() {
 	w.mutex.Lock()
 	defer w.unlock()
-	if w.failure != nil || !w.link.IsConnected() {
+	if w.failure != nil || !w.link.IsConnected() || w.hasCheckedClock.Swap(true) {
 		return
 	}
 	now := readWallClock(w.config)

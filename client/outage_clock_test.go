@@ -25,6 +25,46 @@ func TestSlowClockIsKnownBeforeTheFirstPacket(t *testing.T) {
 	})
 }
 
+// A backup's header arrives while it is only the standby, before the phone counts as connected.
+func TestSlowClockIsKnownAfterAFirstSessionWithABackup(t *testing.T) {
+	for name, stoppedTime := range map[string]time.Duration{"brief outage": 0, "stopped in a long outage": 10 * time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			runNetwork(t, 3, useShortDelays, func(n *testNetwork) {
+				const clockLag = 24 * time.Hour
+				phone := n.connectPhone(0, lossless)
+				target := n.Validators[phone.GetHealth().Entry]
+				reopenWallet := func(isOffline bool, lag time.Duration) {
+					phone.config.Offline, phone.config.WallClock = isOffline, func() time.Time { return time.Now().Add(-lag) }
+					phone.start()
+				}
+				n.Require(phone.Close())
+				n.AdvanceToOffset(3 * time.Second)
+				n.Update(func() { target.IsDead = true })
+				reopenWallet(false, clockLag)
+				n.WaitUntil("a backup is the entry", slotLength, func() bool { return phone.GetHealth().Connected })
+				time.Sleep(100 * time.Millisecond)
+				if readWallet(phone, func(w *wallet) bool { return w.packets.hasConnected }) {
+					n.t.Fatal("the phone has sent a packet, expected only a session")
+				}
+				reopenWallet(true, clockLag)
+				phone.pay("queued", newOutput(1, 5))
+				n.Require(phone.Close())
+				n.Update(func() { target.IsDead = false })
+				time.Sleep(stoppedTime)
+				reopenWallet(false, clockLag+stoppedTime)
+				if stoppedTime > 0 {
+					n.Require(phone.checkDelay("queued"))
+					return
+				}
+				phone.waitForStatus("queued", StatusConfirmed, 6*slotLength)
+				if leavesAt := readWallet(phone, func(w *wallet) uint64 { return w.history.byKey["queued"].LeavesAt }); leavesAt != 0 {
+					n.t.Errorf("LeavesAt is %d, expected 0", leavesAt)
+				}
+			})
+		})
+	}
+}
+
 func TestOfflineOpenKeepsTheTimeOfTheLastConnection(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone := n.connectPhone(0, lossless)

@@ -28,7 +28,7 @@ type wallet struct {
 	link   link
 	// awaitsHeader tells the connection to call retryAnswers after the next header.
 	awaitsHeader atomic.Bool
-	// hasCheckedClock is set once storeFirstSession has run.
+	// hasCheckedClock is set once storeFirstSession has run with a session.
 	hasCheckedClock atomic.Bool
 	staged          stagedRequest
 

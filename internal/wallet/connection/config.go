@@ -33,7 +33,7 @@ type Wallet interface {
 	HandleAnswer(number uint64, answer []byte) error
 	// AwaitsHeader reports whether HandleHeader is needed. It must neither block nor call the Connection.
 	AwaitsHeader() bool
-	// HandleHeader is called when FindHeader has a new header. An error is only counted.
+	// HandleHeader is called when FindHeader has a new header, and when the first session starts. An error is only counted.
 	HandleHeader() error
 	// SaveDirectory receives the next Config.Directory.
 	SaveDirectory(state []byte)

@@ -354,10 +354,14 @@ func (c *Connection) handleProof(now time.Time, source *session, proof chain.Blo
 	}
 	c.headers = slices.Insert(c.headers, index, certifiedHeader{proof, c.lightClient.ListTransitions()})
 	c.headers = slices.Delete(c.headers, 0, max(len(c.headers)-maxRecentHeaders, 0))
+	c.notifyWalletOfHeader()
+	return nil
+}
+
+func (c *Connection) notifyWalletOfHeader() {
 	if c.wallet.AwaitsHeader() {
 		go func() { c.countWalletError(c.wallet.HandleHeader()) }()
 	}
-	return nil
 }
 
 // countWalletError counts a forged answer. It has no other effect, since only real packets get answers.

@@ -377,6 +377,7 @@ func (c *Connection) adoptSession(now time.Time, adopted *session) {
 	}
 	if c.firstSessionAt.IsZero() {
 		c.firstSessionAt = now
+		c.notifyWalletOfHeader() // The header of a standby arrived before Status had a NetworkTime.
 	}
 	c.scheduleUDPRetry(now, adopted)
 	state.current, state.standby, state.refusal = adopted, nil, nil
