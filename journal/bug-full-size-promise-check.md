@@ -14,7 +14,7 @@
 **Cause, as far as it is known.** The load average was about 190, and a phone worker, which runs 4,000 phones on three threads, was up to 11 s late.
 In the capture, a worker's phones leave together at arbitrary phases of the slot, which no phone's schedule does. They then take the late
 acknowledgements for dead entries, and their handshakes keep the worker behind. Most of the 110 processes logged their start 10 to 20 s after it.
-No control has confirmed this yet: the same run with a higher priority for the workers would.
+A higher priority for the workers did not cure it (below).
 
 **Against 0.3.0.** A third of all frames were late, so I suspected a regression. The scenario's first eight faults, with 100 s of load, 60 s of drain and
 110 validators killed at 82.6 s, ran alternately on a second machine of that size. In each pair 0.3.0 ran first.
@@ -26,7 +26,23 @@ No control has confirmed this yet: the same run with a higher priority for the w
 | payments still open after 60 s, of 299,936 | 106, 194, 23 | 1,663, 61, 45,987 |
 | cores that the host withheld | 2.4, 0.7, 0.4 | 1.9, 0.8, 1.9 |
 
-Both versions have the symptom, but 6053d1e has more of it, and recovers 1 to 5 s later in every pair. It needs 6% more CPU time. Whether that explains
-the difference, above all the last run's open payments, is not established.
+Both versions have the symptom, but 6053d1e has more of it, and recovers 1 to 5 s later in every pair. It needs 6% more CPU time. Three more pairs, with
+008f56f and workers at priority -10, left 8,607, 7,311 and 500 payments open with 0.3.0, and 918, 49 and 180,936 with 008f56f. Their first blocks took 30, 38 and 22 s,
+against 25, 21 and 50 s.
+
+**Both versions collapse when a worker lacks CPU time.** The short scenario ran with 30 validators and 7,500 phones on fixed cores, beside other work. Cells are
+the payments left open of 38,011:
+
+| cores | 0.3.0 | 2c01b63 |
+|---|---|---|
+| 1 | 37,492; 35,216; 35,174 | 35,593; 36,884; 37,540 |
+| 2 | 34,116; 1,061; 11; 0 | 36,428; 17; 13,928; one run never became ready |
+
+In the collapsed run that I read, the worker accepted no reply at all while blocks continued. So the collapse is not new. The later code needs more CPU time, and
+was worse in each pair on two cores, so it probably reaches that point sooner. On an idle machine, 008f56f left 47 payments of the full-size short scenario open.
+
+**A second cause was the disk.** In the whole scenario at 008f56f, restarted validators [waited minutes to delete a file](bug-order-file-deletion.md), and `slow_recovery` measured 33 s.
+That run also broke `false_outcome`, for 223 payments; the five that the checker printed precede the time of block 28. That is the median validator's estimate, 478 s, and the progress log
+shows the block saved at 406 s, before those outcomes. It broke `no_outcome` for 774, after other work had begun to share the machine.
 
 **Test.** None runs in CI, since the scenario needs the whole machine for 14 minutes.

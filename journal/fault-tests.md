@@ -370,3 +370,9 @@ All 18 scenarios ran under both schedules at f28d080, beside testers' networks, 
 
 As a control, seven of those scenarios ran again under `nice -n -15`, beside the same CI, with unchanged files. All 14 runs passed. That build, 3f1a5a0, also had later fixes, so the
 control is not exact. `halt-15-min` was left out for its length.
+
+## A test that fails once in 200 runs
+
+`client.TestOneOfThreeRunningCopiesConfirmsAPayment/7s` failed 5 of 1,000 runs. The traces show fair turns at the entry. With three copies, each waits 160 s for its turn,
+which is an outage, so its payment gets the [documented delay](../docs/client.md#after-an-outage). By reading, a delay that ends with the turn is drawn again, so no limit holds for every draw.
+The test and its 20 minutes are unchanged.
