@@ -175,3 +175,16 @@ func TestKnownIssuePayAllOfACorrectionMissesTheStartOfItsList(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, violation)
 }
+
+// Another copy began the list at row 10 by ResolveHeld, and its correction then paid the accounts 100 to 109.
+func TestKnownIssuePayAllOfACorrectionMissesAListBegunAfterHeldRows(t *testing.T) {
+	book, order := buildResolvedList(100, 20, paidPart{10, 10}, paidPart{otherKeyRow, 100})
+	order.Key, order.Seed, order.List = "correction", nil, &ListLink{Key: order.Key}
+	book.assignSeed(order)
+	order.IsResolved, order.PaysAllAccounts = true, true
+	var violation error
+	if book.compareOrder(order); order.Rows[5].Status == StatusQueued {
+		violation = errors.New("the corrected row is queued, expected held or final")
+	}
+	knownissue.ExpectFailure(t, violation)
+}
