@@ -229,3 +229,24 @@ func TestOversizedHeaderIsRefused(t *testing.T) {
 		requireResult(t, expected, []byte(fillAccounts(text)), dollarOptions, expected)
 	}
 }
+
+func TestKnownIssueUnitOfTenThousandIsIgnored(t *testing.T) {
+	requireResult(t, "no separator", buildTitledList("Unit: 10000 USD"), dollarOptions, "row 1: the file names the currency")
+	var violation error
+	if result := describeResult(buildTitledList(`"Unit: 10,000 USD"`), dollarOptions); strings.HasPrefix(result, "total ") {
+		violation = errors.New("the file is accepted with the " + result)
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+func TestKnownIssueAnyWordsBetweenInAndCurrencyRefuseACleanList(t *testing.T) {
+	for _, title := range []string{"All rows are in the same currency", "Paid in US currency", "Week 2: no change in the currency rate"} {
+		t.Run(title, func(t *testing.T) {
+			list, err := ReadList(buildTitledList(title), dollarOptions)
+			if err != nil {
+				t.Fatal(err)
+			}
+			knownissue.ExpectFailure(t, list.Validate())
+		})
+	}
+}

@@ -268,3 +268,14 @@ func TestSpellingOfARemarkDoesNotMatter(t *testing.T) {
 	}
 	requireResult(t, "negation", []byte(fillAccounts("account;amount;Cancelado\n$A;50;NÃO\n$B;50;nao")), testOptions, "total 100.00.")
 }
+
+// The names have blue bands, and the footer's yellow cell is a field to fill in.
+func TestKnownIssueFilledFieldInAFooterIsTakenForALegend(t *testing.T) {
+	banded := buildColouredList(t, ".b.b", "A", "A", "Void unless signed:")
+	requireResult(t, "no field", banded, testOptions, "total 20.00.")
+	list, err := ReadList(reviseWorkbook(t, banded, func(file *excelize.File) error { return setCellFill(file, "B7", "FFF2CC") }), testOptions)
+	if err != nil {
+		t.Fatal(err)
+	}
+	knownissue.ExpectFailure(t, list.Validate())
+}
