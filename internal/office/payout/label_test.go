@@ -230,13 +230,10 @@ func TestOversizedHeaderIsRefused(t *testing.T) {
 	}
 }
 
-func TestKnownIssueUnitOfTenThousandIsIgnored(t *testing.T) {
-	requireResult(t, "no separator", buildTitledList("Unit: 10000 USD"), dollarOptions, "row 1: the file names the currency")
-	var violation error
-	if result := describeResult(buildTitledList(`"Unit: 10,000 USD"`), dollarOptions); strings.HasPrefix(result, "total ") {
-		violation = errors.New("the file is accepted with the " + result)
+func TestUnitOfTenThousandIsRefusedWithAnyGrouping(t *testing.T) {
+	for _, title := range []string{"Unit: 10000 USD", `"Unit: 10,000 USD"`, "Unit: 10 000 USD", "Unit: 10.000.000 USD"} {
+		requireResult(t, title, buildTitledList(title), dollarOptions, "row 1: the file names the currency")
 	}
-	knownissue.ExpectFailure(t, violation)
 }
 
 func TestKnownIssueAnyWordsBetweenInAndCurrencyRefuseACleanList(t *testing.T) {

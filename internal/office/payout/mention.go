@@ -48,7 +48,7 @@ var (
 	// unitField matches "Unit:", which can also introduce a department, and "in" before a power of ten.
 	unitField = regexp.MustCompile(`(?i)(?:^|\PL)(?:(?:units?|unité|unidade?)\s*[:=,][\s,]*(.*)|(?:in|en|em) (1(?:[,. ]?000)+ .*))`)
 	// powerOfTen matches a multiplier of 100 or more.
-	powerOfTen = regexp.MustCompile(`\b1(?:(?:, ?|[. ])?000|00+)+\b`)
+	powerOfTen = regexp.MustCompile(`\b1(?:0?(?:, ?|[. ])?000|00+)+\b`)
 	// unnamedCurrency matches a reference to a currency by its country's relation to the reader. A word for currency alone
 	// is no evidence: "No currency conversion applies" is a clean title.
 	unnamedCurrency = regexp.MustCompile(`(?i)\b(?:local|national|domestic|foreign)` + wordSeparator + `curr(?:ency|encies)?\b|` +
