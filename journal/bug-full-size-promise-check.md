@@ -42,7 +42,7 @@ In the collapsed run that I read, the worker accepted no reply at all while bloc
 was worse in each pair on two cores, so it probably reaches that point sooner. On an idle machine, 008f56f left 47 payments of the full-size short scenario open.
 
 **A second cause was the disk.** In the whole scenario at 008f56f, restarted validators [waited minutes to delete a file](bug-order-file-deletion.md), and `slow_recovery` measured 33 s.
-That run also broke `false_outcome`, for 223 payments; the five that the checker printed precede the time of block 28. That is the median validator's estimate, 478 s, and the progress log
+That run also broke `false_outcome`, for 223 payments, whose outcomes, from 415 s on, all precede the time of block 28. That is the median validator's estimate, 478 s, and the progress log
 shows the block saved at 406 s, before those outcomes. It broke `no_outcome` for 774, after other work had begun to share the machine.
 
 **Test.** None runs in CI, since the scenario needs the whole machine for 14 minutes.

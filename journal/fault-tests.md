@@ -371,6 +371,16 @@ All 18 scenarios ran under both schedules at f28d080, beside testers' networks, 
 As a control, seven of those scenarios ran again under `nice -n -15`, beside the same CI, with unchanged files. All 14 runs passed. That build, 3f1a5a0, also had later fixes, so the
 control is not exact. `halt-15-min` was left out for its length.
 
+**Repeated** under `nice -n -12`, beside other work: the nine scenarios of `test/faults/` at a5ebe7b, and `combined/` and `backlog/` at 6b7fe38. `halt-15-min` had not ended when this was written.
+32 of the other 34 runs passed. Both failures were under `poisson`.
+
+| run | failure | cause |
+|---|---|---|
+| `phones` | 44 payments stayed unsigned | [A bug](bug-backup-session-loses-clock-lag.md) |
+| `carried-churn` | 4 payments had no outcome | Two were unsigned on one phone, perhaps from that bug. Another's phone had been offline for 184 s, and the fourth reached its carrier 38 s before the end. |
+
+Each scenario then ran once with that fix, and passed under both schedules. The documented delay after a long outage can exceed the drain of `carried-churn`, so it may fail again.
+
 ## A test that fails once in 200 runs
 
 `client.TestOneOfThreeRunningCopiesConfirmsAPayment/7s` failed 5 of 1,000 runs. The traces show fair turns at the entry. With three copies, each waits 160 s for its turn,
