@@ -31,9 +31,32 @@ Two tests required the old cover. In `TestCorrectionGivesNoLaterApprovalACover` 
 
 **Cost.** A `--known-block` from before the named payout's approval is rejected, so a week that needs the flag cannot be signed before the previous one has executed.
 
-**Open.** `TestKnownIssueOfflineNameCoversAFirstApprovalThatItsSignersDidNotSee`. Without the flag, the transaction and the state are those of approvers who saw the second version, so the ledger accepts both or neither.
+## A name without a known height
+
+**Found by** a language-model tester: without the flag, both payouts still paid the row that "week" gained in its first approval.
+
+**What failed first.** Without the flag, the transaction and the state are those of approvers who saw the second version, so the ledger accepts both or neither.
 Neither was written and run: a name without a known height covered no payout of format 4. That passes this test, and fails at least eleven others, among them `TestOfflineApprovalsRepeatAWeeklyPayout`. It rejects
-every offline weekly command of 0.3.0 from the second week on, and no two weeks could be signed together. It was withdrawn. The guide prescribes the flag, and the proposal's description states what its absence means.
+every offline weekly command of 0.3.0 from the second week on, and no two weeks could be signed together. It was withdrawn: each rejection came after both signatures.
+
+**Fix.** The commands refuse before the first signature, and name the flag (`CheckRepeatsKnown`). A proposal of 0.3.0 has no known height. It is completed or submitted only if one of its approvers was online, since that review
+requires the named payout's approval. Tests: `TestOfflineRepeatsAreSignedOnlyWithAKnownBlock`, `TestOfflineRepeatsOfVersion3AreNotSubmitted` and the case "offline week after a correction" of `TestEndToEndNothingIsPaidTwice`.
+
+**Cost.** The offline weekly command of 0.3.0 needs one more flag, and no two weeks can be signed together, as is the case online.
+
+**Open.** `TestKnownIssueOfflineNameCoversAFirstApprovalThatItsSignersDidNotSee`: the ledger still accepts what 0.3.0 has signed, if a validator that holds it submits it. An online proposal of 0.3.0 has the same bytes, so
+a rule of the ledger rejects both or neither, and rejecting both is the attempt above.
+
+## Advice that did not help
+
+**Found by** language-model testers, as leads.
+
+| symptom | cause | fix | test |
+|---|---|---|---|
+| The refusal of a stale `--known-block` advised `--api`, or only another `--repeats`, and the new proposal was refused too | The flag overrides the height of `--api`, and a name covers nothing above it | Each such refusal says to omit the flag online, and where to get a current one | `TestRefusalOfAStaleKnownHeightNamesEveryNeededFlag` |
+| `payout run --proposal` of a partly rejected approval of 0.1.0 only said that 4,096 accounts are "not in the approved payout" | It dropped the reason that `submit` prints | It adds the reason and the remedy while rows are missing | `TestPartlyRejectedApprovalOfFormat1IsReportedAsPartial` |
+
+## A fresh known block
 
 **Not a wrong result: a fresh `--known-block` lets an equal issue execute.** The flag is the approvers' signed statement that they know the instructions up to that block, and it is the documented way to issue
 an equal amount again offline. The earlier issue had executed before the signatures, so this is not the case of two open issues, of which still only one executes. Online approvers can sign the same after a note.

@@ -30,7 +30,7 @@ Each `bug-*.md` has the reasons. docs/performance.md has the alternating runs of
 - `registrar renew` and a repeated `enrol` also wait for a block, and fail in a halt.
 - Validators keep 16 B per different paid row of the deleted payouts (at most 34 MB), 16 B per row that a correction adds or changes, and 8 B per row paid before a change of funding account.
 - One equal row needs `--repeats`, so programmes that share a row name each other's latest payout. An approval is signed again if a correction meanwhile gives a named payout one of its rows. The first file after the upgrade also names an earlier payout that it repeats and that shares no row with the series that it names.
-- Offline approvers need `--known-block` with `--repeats` once a correction has added or changed a row of the named payout for one of their accounts. That value must be from after the named payout's first approval.
+- Offline approvers need `--known-block` with every `--repeats`. That value must be from after the named payout's approval, so two weeks cannot be signed together. An open one that 0.3.0 signed offline is signed again.
 - Open issues and redemptions of 0.2.0 or earlier are signed again after the upgrade, and on a network of that age offline ones need `--known-block`.
 - On a network that began with 0.1.0 and has no payout of 0.3.0, the first weekly file names every earlier week that still has its rows.
 - With an office clock over five minutes fast, those reads end as unknown. A run that pays a row needs no clock.

@@ -90,7 +90,7 @@ func (f *approvalFlags) reviewProposal(ctx context.Context, proposal *office.Pro
 		}
 		proposal.RoleProof = f.roles.Encode()
 	}
-	err := cmp.Or(proposal.CheckApprover(f.genesis, office.GetPublicKey(f.key)), proposal.CheckExpiry(f.genesis, f.now))
+	err := cmp.Or(proposal.CheckApprover(f.genesis, office.GetPublicKey(f.key)), proposal.CheckExpiry(f.genesis, f.now), proposal.CheckRepeatsKnown())
 	switch {
 	case err != nil:
 		return nil, err

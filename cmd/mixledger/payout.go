@@ -67,7 +67,7 @@ type payoutApproveCommand struct {
 	Payer    []accountArgument `required:"" placeholder:"ACCOUNT" help:"Account that may release the rows: the office's or a field worker's. Repeatable."`
 	From     *accountArgument  `placeholder:"ACCOUNT" help:"Account that funds the payout; default: the first --payer, or in a correction the same as before."`
 	Proposal string            `required:"" placeholder:"FILE" help:"Proposal file. The first approver creates it and the second completes it."`
-	Repeats  []string          `sep:"none" placeholder:"NAME" help:"A payout whose rows are paid again, such as last week's; it covers those that it repeats. A name, or id:ID. Repeatable."`
+	Repeats  []string          `sep:"none" placeholder:"NAME" help:"A payout whose rows are paid again, such as last week's; it covers those that it repeats. A name, or id:ID. Offline it needs --known-block. Repeatable."`
 	Correct  bool              `help:"Correct the payout of this name, although it has paid some of these rows. They are not paid again."`
 	Replaces string            `placeholder:"FILE" help:"For a correction without --api: the proposal of the payout's current approval."`
 	approvalFlags

@@ -26,12 +26,13 @@ func TestSecondApproverIsRefusedIfTheirCommandDiffers(t *testing.T) {
 		t.Fatal(err)
 	}
 	const payers, swappedPayers, correction = "--payer 100008,100105", "--payer 100105,100008", " --replaces 0.proposal"
+	knownBlock := " --known-block " + office.FormatKnownBlock(genesis, 7)
 	for index, step := range []struct{ firstFlags, secondFlags, expectedError string }{
 		{payers, payers, ""},
 		{swappedPayers, payers, "funding account"},
 		{swappedPayers, payers + " --from 100105", ""},
 		{payers + " --from 100105", payers, "funding account"},
-		{payers + " --repeats other", payers, "--repeats"},
+		{payers + knownBlock + " --repeats other", payers, "--repeats"},
 		{payers, payers + " --correct", "--correct"},
 		{payers, payers + correction, "--replaces"},
 		{swappedPayers + correction, swappedPayers + " --correct", ""},
@@ -39,10 +40,10 @@ func TestSecondApproverIsRefusedIfTheirCommandDiffers(t *testing.T) {
 		{payers, payers + " --valid-for 1h", "later expiry"},
 		{payers + " --valid-for 1h", payers + " --valid-for 1h", ""},
 		{payers + " --valid-for 999h", payers, ""},
-		{payers + correction + " --repeats other", payers, "--repeats"},
+		{payers + correction + knownBlock + " --repeats other", payers, "--repeats"},
 		{payers + correction, payers + " --replaces 4.proposal", ""},
 		{payers + correction + " --from 100008", payers + " --from 100008 --replaces 2.proposal", "--replaces"},
-		{payers, payers + " --known-block " + office.FormatKnownBlock(genesis, 7), "signed block 0"},
+		{payers, payers + knownBlock, "signed block 0"},
 	} {
 		const command = "payout approve week.csv --name week --genesis genesis.json --yes --proposal %d.proposal --key %d.key %s"
 		if err := runCommandLine(t, fmt.Sprintf(command, index, 1, step.firstFlags)); err != nil {
@@ -119,5 +120,33 @@ func TestOfflineApproverCannotOverstateTheKnownBlock(t *testing.T) {
 	}
 	if proposal, err := office.ReadProposal(genesis, "issue.proposal"); err != nil || proposal.KnownHeight != 7 {
 		t.Errorf("the proposal is %+v with the error %v, expected KnownHeight 7", proposal, err)
+	}
+}
+
+func TestOfflineRepeatsAreSignedOnlyWithAKnownBlock(t *testing.T) {
+	t.Chdir(t.TempDir())
+	genesis, _, _ := apitest.NewGenesis(4)
+	data, err := genesis.Encode()
+	// 0.3.0 signed such a proposal.
+	old := office.NewProposal(genesis, office.Action{
+		Kind: ledger.KindFundPayout, PayoutName: "next", Repeats: "week", Payers: []uint32{0}, Outputs: []ledger.Output{{Recipient: 2, Amount: 1500}},
+	}, time.Now().Add(time.Hour))
+	if err := errors.Join(err, os.WriteFile("genesis.json", data, 0o600), os.WriteFile("week.csv", []byte("account,amount\n100202,15\n"), 0o600),
+		keyfile.Write("1.key", apitest.DeriveKey("approver-1")), keyfile.Write("2.key", apitest.DeriveKey("approver-2")),
+		old.Approve(genesis, apitest.DeriveKey("approver-1")), old.Write("old.proposal")); err != nil {
+		t.Fatal(err)
+	}
+	const flags = " --genesis genesis.json --yes"
+	const approve = "payout approve week.csv --name next --payer 100008 --repeats week" + flags
+	for _, command := range []string{
+		approve + " --key 1.key --proposal next.proposal", approve + " --key 2.key --proposal old.proposal", "office approve old.proposal --key 2.key" + flags,
+	} {
+		if err := runCommandLine(t, command); !strings.Contains(fmt.Sprint(err), "needs --known-block") {
+			t.Errorf("%q gave the error %v, expected a refusal", command, err)
+		}
+	}
+	if err := errors.Join(runCommandLine(t, approve+" --key 1.key --proposal next.proposal --known-block "+office.FormatKnownBlock(genesis, 7)),
+		runCommandLine(t, approve+" --key 2.key --proposal next.proposal")); err != nil {
+		t.Fatal(err)
 	}
 }

@@ -393,15 +393,22 @@ func TestPartlyRejectedApprovalOfFormat1IsReportedAsPartial(t *testing.T) {
 		office, old := connectOffice(network, "approver-2"), NewPayoutAction("second", []uint32{0}, buildList(2, rowCount))
 		requireNoError(t, submitAction(t, office, NewPayoutAction("first", []uint32{0}, buildList(2, 1))))
 		old.Kind = ledger.KindApprovePayout
-		result, err := office.SubmitProposal(t.Context(), approveAction(t, network.Genesis, old))
+		run := PayoutRun{Name: "second", List: buildList(2, rowCount), PayerKey: apitest.DeriveKey(0), RowsPerBlock: rowCount}
+		run.Proposal = approveAction(t, network.Genesis, old)
+		result, err := office.SubmitProposal(t.Context(), run.Proposal)
 		if err != nil || !result.IsPartial || result.Outcomes[rowCount-1] != ledger.OutcomeConfirmed {
 			t.Fatalf("IsPartial is %t with the error %v, expected an approval of the last row", result.IsPartial, err)
 		}
 		requireError(t, errors.Join(result.Rejections...), "--api, --correct and --repeats")
+		_, err = office.RunPayout(t.Context(), run)
+		requireError(t, err, "--api, --correct and --repeats")
 		correction := NewPayoutAction("second", []uint32{0}, buildList(2, rowCount))
 		correction.SetRepeats([]string{"first"})
 		requireNoError(t, office.PrepareCorrection(t.Context(), &correction, true))
 		requireNoError(t, submitAction(t, office, correction))
+		run.List = buildList(2, 1)
+		_, err = office.RunPayout(t.Context(), run)
+		requireNoError(t, err)
 	})
 }
 

@@ -118,7 +118,6 @@ func (d *description) addPayout(action Action) {
 	}
 	if action.Repeats != "" && action.KnownHeight == 0 {
 		d.addLine("Unless", "a correction under a later version than 0.3.0 has added or changed one of those rows; that needs --known-block")
-		d.addLine("Also", "whatever rows a named payout gets in a first approval that executes after you sign; --known-block excludes them")
 	}
 	replaced := action.Replaces
 	if replaced == nil {

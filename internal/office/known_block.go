@@ -1,16 +1,22 @@
 package office
 
 import (
+	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/office/api"
 )
 
 // The ledger cannot tell a KnownHeight that offline approvers saw from one that they mistyped or guessed. So they pass it
 // with a checksum, which the office's commands print only for a verified block.
+
+// currentHeightRemedy says how a new proposal gets a current KnownHeight. An earlier --known-block overrides that of --api.
+const currentHeightRemedy = "online without --known-block, or offline with the --known-block that office role list prints now"
 
 // FormatKnownBlock returns the value of --known-block for height, which must be that of a verified block.
 func FormatKnownBlock(genesis *chain.Genesis, height uint64) string {
@@ -30,4 +36,27 @@ func ParseKnownBlock(genesis *chain.Genesis, text string) (uint64, error) {
 		return 0, fmt.Errorf("--known-block is %q, expected HEIGHT-CHECKSUM as office submit, payout run or office role list has printed it on this network", text)
 	}
 	return height, nil
+}
+
+// CheckRepeatsKnown refuses a proposal that names repeated payouts, unless it has a KnownHeight or an online approver, who
+// saw their approvals. The ledger would let such a name cover a first approval that executes after the signatures.
+func (p *Proposal) CheckRepeatsKnown() error {
+	if len(p.listRepeats()) == 0 || p.KnownHeight != 0 || len(p.RoleProof) != 0 {
+		return nil
+	}
+	return errors.New("an offline --repeats needs --known-block, or it could cover rows that the approvers have not seen; " +
+		"submit the named payouts first, and then make a new proposal, " + currentHeightRemedy)
+}
+
+// checkFormat3Repeats applies CheckRepeatsKnown to a proposal of 0.3.0, unless its last transaction, with id, has executed.
+func (o *Office) checkFormat3Repeats(ctx context.Context, proposal *Proposal, id chain.Hash) error {
+	refusal := proposal.CheckRepeatsKnown()
+	if refusal == nil || proposal.Format == proposalFormat {
+		return nil
+	}
+	records, err := o.Client.GetRecords(ctx, []chain.Hash{id})
+	if err := api.IgnoreIncomplete(err); err != nil || len(records) > 0 {
+		return err
+	}
+	return fmt.Errorf("this proposal of version 0.3.0 is not submitted: %w", refusal)
 }

@@ -23,6 +23,10 @@ import (
 // ErrUnconfirmed reports that no outcome arrived within Office.Timeout.
 var ErrUnconfirmed = errors.New("unconfirmed: it may have executed, or may still; do not pay in another way, and repeat this command, which is safe")
 
+// errPartialRepeat explains an approval of format 1 of which only some transactions took effect.
+var errPartialRepeat = errors.New("the ledger rejected a part of this approval, because that part repeats rows of another payout; " +
+	"to pay it, approve the whole file under the same name with --api, --correct and --repeats")
+
 const (
 	// maxPendingBytes bounds what is submitted for one block: under half a second of a validator's home uplink.
 	maxPendingBytes = 1 << 20
@@ -252,7 +256,8 @@ func (o *Office) submitProposal(
 	}
 	if err == nil && proposal.Kind == ledger.KindFundPayout {
 		err = o.confirmRefusal(ctx, func() error {
-			return o.checkFunds(ctx, proposal.Action, transactions[len(transactions)-1].ComputeID(), accountKey)
+			id := transactions[len(transactions)-1].ComputeID()
+			return cmp.Or(o.checkFormat3Repeats(ctx, proposal, id), o.checkFunds(ctx, proposal.Action, id, accountKey))
 		})
 	}
 	if err != nil {
@@ -275,7 +280,7 @@ func (o *Office) submitProposal(
 			result.Rejections = append(result.Rejections, result.reversedRows...)
 		}
 		if slices.Contains(result.Outcomes, ledger.OutcomeRepeatsEarlier) {
-			result.Rejections = append(result.Rejections, errors.New("to pay those rows again, approve the whole file under the same name with --api, --correct and --repeats"))
+			result.Rejections = append(result.Rejections, errPartialRepeat)
 		}
 		if result.paidRemovals != nil {
 			result.Rejections = append(result.Rejections, result.paidRemovals)
@@ -294,7 +299,7 @@ func (o *Office) findWholeRejection(ctx context.Context, action Action, outcomes
 	for _, outcome := range outcomes {
 		switch {
 		case outcome == ledger.OutcomeExpired:
-			return fmt.Errorf("%v; make a new one, with --api or --known-block if the network's time has been ahead", outcome)
+			return fmt.Errorf("%v; make a new one, and if the network's time has been ahead, do so %s", outcome, currentHeightRemedy)
 		case outcome == ledger.OutcomePayoutClosed || outcome == ledger.OutcomeUnknownBlock || outcome == ledger.OutcomeRolesChanged:
 			return errors.New(outcome.String())
 		case outcome == ledger.OutcomeRevokedPayer && action.Kind == ledger.KindReversePayout:

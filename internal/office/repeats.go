@@ -127,8 +127,8 @@ func (o *Office) queryRepeats(ctx context.Context, action Action) ([]string, err
 		return nil, err
 	}
 	return nil, fmt.Errorf("%q repeats the rows or the name of another payout:\n%s\n"+
-		"To correct that payout use its name. Otherwise omit those rows, or to pay them again, make a new proposal with%s",
-		action.PayoutName, strings.Join(notes, "\n"), formatRepeatFlags(action, uncovered))
+		"To correct that payout use its name. Otherwise omit those rows, or to pay them again, make a new proposal, %s, with%s",
+		action.PayoutName, strings.Join(notes, "\n"), currentHeightRemedy, formatRepeatFlags(action, uncovered))
 }
 
 // formatRepeatFlags returns the flags with which a new proposal of action covers the payouts in uncovered too.
@@ -150,9 +150,9 @@ func formatRepeatFlags(action Action, uncovered []system.Repeat) string {
 		}
 	}
 	if isKnownLater && action.KnownHeight == 0 {
-		flags.WriteString(", and with --api or --known-block: a correction has added or changed those rows, and this proposal does not show that its approvers knew")
+		flags.WriteString(". A correction has added or changed those rows, and this proposal does not show that its approvers knew")
 	} else if isKnownLater {
-		fmt.Fprintf(&flags, ", and with --api or a later --known-block: those rows were approved after block %d, on which this proposal is based", action.KnownHeight)
+		fmt.Fprintf(&flags, ". Those rows were approved after block %d, on which this proposal is based", action.KnownHeight)
 	}
 	return flags.String()
 }

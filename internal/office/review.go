@@ -152,11 +152,11 @@ func describeSource(record api.Payout) string {
 func getRepeatRemedy(kind ledger.Kind) string {
 	switch {
 	case kind.IsPayoutApproval():
-		return "to pay these accounts again, make a new proposal with --repeats and that payout's name"
+		return "to pay these accounts again, make a new proposal with --repeats and that payout's name, " + currentHeightRemedy
 	case kind == ledger.KindRedeem:
-		return "to redeem the amount again, make a new proposal with --repeat, and with --api or --known-block"
+		return "to redeem the amount again, make a new proposal with --repeat, " + currentHeightRemedy
 	default:
-		return "to issue the amount again, make a new proposal with --api or --known-block"
+		return "to issue the amount again, make a new proposal, " + currentHeightRemedy
 	}
 }
 

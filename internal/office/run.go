@@ -58,7 +58,7 @@ func (o *Office) RunPayout(ctx context.Context, run PayoutRun) ([]payout.Outcome
 	if run.RowsPerBlock < 1 {
 		return nil, fmt.Errorf("rows per block is %d, expected at least 1", run.RowsPerBlock)
 	}
-	var paidRemovals error
+	var approval Result
 	if proposal := run.Proposal; proposal != nil {
 		if !proposal.IsPayoutApproval() || payout.DeriveID(proposal.PayoutName) != payout.DeriveID(run.Name) {
 			return nil, fmt.Errorf("the proposal is not an approval of the payout %q", run.Name)
@@ -71,11 +71,11 @@ func (o *Office) RunPayout(ctx context.Context, run PayoutRun) ([]payout.Outcome
 		if err != nil {
 			return nil, err
 		}
-		paidRemovals = result.paidRemovals
+		approval = result
 	}
 	runner := &payoutRunner{Office: o, PayoutRun: run, rejections: make(map[int]ledger.Outcome)}
 	if err := o.confirmRefusal(ctx, func() error { return runner.planRun(ctx) }); err != nil {
-		return nil, errors.Join(paidRemovals, err)
+		return nil, errors.Join(err, approval.explainOmissions(runner.outcomes))
 	}
 	err := runner.payQueuedRows(ctx)
 	if err == nil {
@@ -86,7 +86,16 @@ func (o *Office) RunPayout(ctx context.Context, run PayoutRun) ([]payout.Outcome
 	} else if err != nil {
 		markUnknown(runner.outcomes)
 	}
-	return runner.outcomes, errors.Join(paidRemovals, err)
+	return runner.outcomes, errors.Join(approval.explainOmissions(runner.outcomes), err)
+}
+
+// explainOmissions returns the parts of an approval that did not take effect, and that outcomes alone do not explain.
+func (r Result) explainOmissions(outcomes []payout.Outcome) error {
+	isMismatch := func(outcome payout.Outcome) bool { return outcome.Status == payout.StatusMismatch }
+	if slices.Contains(r.Outcomes, ledger.OutcomeRepeatsEarlier) && slices.ContainsFunc(outcomes, isMismatch) {
+		return errors.Join(r.paidRemovals, errPartialRepeat)
+	}
+	return r.paidRemovals
 }
 
 func (r *payoutRunner) payQueuedRows(ctx context.Context) error {

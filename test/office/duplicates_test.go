@@ -24,6 +24,16 @@ func (m *machine) writeRows(name string, cells ...any) {
 	m.writeFile(name, fmt.Sprintf("account,amount\n"+strings.Repeat("%v,%v\n", len(cells)/2), cells...))
 }
 
+var knownBlockFlag = regexp.MustCompile(`--known-block \d+-\w+`)
+
+// getKnownBlockFlag returns the flag with which offline approvers acknowledge the current block.
+func (m *machine) getKnownBlockFlag() string {
+	m.t.Helper()
+	output, err := m.buildCommand("office role list --key @auditor").CombinedOutput()
+	requireNoError(m.t, err)
+	return string(knownBlockFlag.Find(output))
+}
+
 // startEmptyWallet runs the wallet of an opening account whose balance is redeemed, like a field worker's.
 func (m *machine) startEmptyWallet(name string, number uint32) string {
 	account := m.createFundedWallet(name, number)
@@ -95,15 +105,15 @@ func TestEndToEndNothingIsPaidTwice(t *testing.T) {
 		m.writeRows("first.csv", account(24), 9)
 		m.writeRows("both.csv", account(24), 9, account(25), 9)
 		m.approvePayout("first.csv", "gained", office)
+		requireText(t, m.runRefusedCommand(approve+" --api= --repeats gained", "both.csv", "delayed", office, "delayed.proposal"), "needs --known-block")
 		m.runCommand("office submit gained.proposal --key @payer")
-		m.approvePayoutWith("--api= --repeats gained", "both.csv", "delayed", office)
+		m.approvePayoutWith("--api= --repeats gained "+m.getKnownBlockFlag(), "both.csv", "delayed", office)
 		m.runCommand(approve, "both.csv", "gained", office, "correction.proposal")
 		m.runCommand("office approve correction.proposal --key @approver-2 --yes")
 		m.runCommand("payout run both.csv --name gained --proposal correction.proposal --key @payer")
 		refusal := m.runRefusedCommand("office submit delayed.proposal --key @payer")
-		requireText(t, refusal, account(25), "with --api or --known-block")
-		knownBlockFlag := regexp.MustCompile(`--known-block \d+-\w+`).FindString(refusal)
-		m.approvePayoutWith("--api= --repeats gained "+knownBlockFlag, "both.csv", "informed", office)
+		requireText(t, refusal, account(25), "Those rows were approved after block", "role list")
+		m.approvePayoutWith("--api= --repeats gained "+knownBlockFlag.FindString(refusal), "both.csv", "informed", office)
 		runPayout(m, "both.csv", "informed")
 		m.requireBalance(account(25), "1018.00")
 	})
@@ -118,15 +128,15 @@ func TestEndToEndNothingIsPaidTwice(t *testing.T) {
 		runPayout(m, "east.csv", "east")
 		const run = "payout run south.csv --name %s --proposal %[1]s.proposal --key @payer"
 		requireText(t, m.runRefusedCommand(run, "south"), `--repeats "east" --repeats "north"`)
-		m.approvePayoutWith("--api= --repeats east", "south.csv", "south-offline", office)
+		m.approvePayoutWith("--api= --repeats east "+m.getKnownBlockFlag(), "south.csv", "south-offline", office)
 		requireText(t, m.runRefusedCommand(run, "south-offline"), `"north"`, "has paid 1 of these 3 rows")
 		m.requireBalance(account(21), "1009.00")
 
-		m.approvePayoutWith("--api= --repeats north --repeats east", "south.csv", "both", office)
+		m.approvePayoutWith("--api= --repeats north --repeats east "+m.getKnownBlockFlag(), "south.csv", "both", office)
 		runPayout(m, "south.csv", "both")
 		m.requireBalance(account(21), "1018.00")
 		m.writeRows("corrected.csv", account(21), 9, account(22), 9, account(23), 9, account(20), 9)
-		const correct = approve + " --api= --correct --replaces both.proposal --repeats north"
+		correct := approve + " --api= --correct --replaces both.proposal --repeats north " + m.getKnownBlockFlag()
 		m.runCommand(correct, "corrected.csv", "both", office, "corrected.proposal")
 		m.runCommand("office approve corrected.proposal --key @approver-2 --yes")
 		m.runCommand("payout run corrected.csv --name both --proposal corrected.proposal --key @payer")

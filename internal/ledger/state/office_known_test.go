@@ -40,7 +40,8 @@ func TestKnownIssueRowsThatFormat3DeletedAreForgotten(t *testing.T) {
 	knownissue.ExpectFailure(t, f.findConfirmation(f.signApproval(approval{name: "final", payers: []uint32{0}, rows: rows[:1]})...))
 }
 
-// TestNameCoversNoPayoutThatIsApprovedAfterTheKnownHeight has the same steps with a known height.
+// TestNameCoversNoPayoutThatIsApprovedAfterTheKnownHeight has the same steps with a known height. Only 0.3.0 signs
+// a name without one offline.
 func TestKnownIssueOfflineNameCoversAFirstApprovalThatItsSignersDidNotSee(t *testing.T) {
 	knownissue.ExpectFailure(t, repeatUnseenFirstApproval(t, true))
 }
