@@ -57,6 +57,7 @@ func (w *wallet) load(records map[string][]byte) error {
 	config := orderbook.Config{
 		ChainID: w.config.Network.genesis.ID(), Key: w.key, Outbox: &w.outbox, EncodeCode: w.encodePaymentCode,
 		IsKeyGenerated: credentials.IsSeedGenerated, IsOwn: w.isOwnEntry,
+		FindOrder: func(key string) *orderbook.Order { return w.history.byKey[key] },
 	}
 	if w.book, err = orderbook.Load(config, l.record.Account, l.orders, l.transactions, l.foreign); err != nil {
 		return fmt.Errorf("%w: %w", ErrStoreCorrupt, err)

@@ -195,7 +195,8 @@ func (c *Client) ResolveHeld(key string, payAgain bool) (Payment, error) {
 }
 
 // PayAllHeld is ResolveHeld with payAgain, but also pays the accounts that other copies have paid, as a new week's list
-// must. If another copy has paid part of this very list under another key, those rows are paid twice.
+// must. If another copy has paid part of this very list under another key, those rows are paid twice. A retry or
+// correction still holds each row whose account another copy may have paid since its list began.
 func (c *Client) PayAllHeld(key string) (Payment, error) {
 	return c.resolveHeld(key, orderbook.DecisionPayAll)
 }

@@ -41,7 +41,7 @@ of its first row's index, because a resolved list can now start after a held row
 **Still open.** If unpaid rows precede a part of `resolve pay` and the file's lines then move, nothing gives that part's first row (`TestKnownIssueEditedListMissesAPartAfterHeldRows`). Trying every index was not attempted:
 by calculation, the 24-bit tags of 60,000 indexes match one of an earlier week's 500 parts with a probability of 83%, which would stop most new weeks.
 
-**Still open.** `pay-all` of a correction finds no start of a list that this copy began, or one without an ID or of a replaced key (`TestKnownIssuePayAllOfACorrectionMissesTheStartOfItsList`). This follows from the code, and was not run on real processes. Passing on the own list's `ExecutionIndex` could fix the first case, and was not attempted.
+That search missed the start of many lists, and [was replaced](bug-correction-after-held-rows.md).
 
 **Still open.** If earlier weeks paid the same accounts and no tag matches, no decision finishes an interrupted list (`TestKnownIssueInterruptedLaterWeekOfAnotherKeyIsNotFinished`). A history of one whole list and one full part is also
 that of a whole list and a finished shorter one, after which every row is due. The wallet gets the same input, and the right results differ. The user must supply the remaining rows.

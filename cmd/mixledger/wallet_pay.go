@@ -58,6 +58,8 @@ func (f *paymentFlags) followPayment(ctx context.Context, command wallet.Command
 		isExpected = summary.Status == expected
 	}
 	switch {
+	case summary.IsHeldList() && command.Action == wallet.ActionPayAll:
+		return errors.Join(newStillHeldError(summary), err)
 	case summary.IsHeldList():
 		return errors.Join(fmt.Errorf("the held rows may have been paid; mixledger wallet status %[1]s lists them. Run mixledger wallet resolve %[1]s "+
 			"with pay, which pays only accounts that no other copy has ever paid and holds the rest again; with dismiss; or, "+
@@ -76,6 +78,18 @@ func (f *paymentFlags) followPayment(ctx context.Context, command wallet.Command
 
 func newHeldError(key string) error {
 	return fmt.Errorf("the payment may have been paid; ask the recipient, then run mixledger wallet resolve %s with pay or dismiss", wallet.QuoteText(key))
+}
+
+// newStillHeldError describes a list that pay-all has left held.
+func newStillHeldError(summary wallet.Summary) error {
+	cause := "another copy has paid meanwhile, or a transaction of another copy could not be read"
+	if summary.List != nil && summary.List.Key != summary.Key {
+		cause = fmt.Sprintf("another copy may have paid their accounts since the list %s began. While that list has open rows, "+
+			"every earlier payment counts, so finish it first", wallet.QuoteText(summary.List.Key))
+	}
+	return fmt.Errorf("the held rows are not sent, because %s. mixledger wallet status %[2]s lists them. If they stay held, ask the "+
+		"recipients, run mixledger wallet resolve %[2]s dismiss, and pay a file of the due rows with --repeat and a new --id",
+		cause, wallet.QuoteText(summary.Key))
 }
 
 type paymentIDFlag struct {

@@ -357,8 +357,8 @@ func TestBackupSignsNoCodeForACorrectionThatItsOriginalHasPaid(t *testing.T) {
 				if must(backup.Client.ResolveHeld(payment.Key, true)).Code != "" {
 					t.Error("ResolveHeld gave a code for an account that the original has paid")
 				}
-				if must(backup.Client.PayAllHeld(payment.Key)).Code == "" {
-					t.Error("PayAllHeld gave no code, expected one")
+				if must(backup.Client.PayAllHeld(payment.Key)).Code != "" {
+					t.Error("PayAllHeld gave a code for an account that the original has paid since the list")
 				}
 			})
 		})

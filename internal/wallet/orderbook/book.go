@@ -42,6 +42,8 @@ type Config struct {
 	IsKeyGenerated bool
 	// IsOwn, if not nil, reports whether an unread entry is a transaction of one of the wallet's final orders.
 	IsOwn func(entry *ledger.SentEntry) bool
+	// FindOrder returns the wallet's open or final order with key, or nil.
+	FindOrder func(key string) *Order
 	// Outbox receives the transactions that this phone sends, in outbox.OwnGroup.
 	Outbox *outbox.Outbox
 	// EncodeCode returns the text form of a transaction that another phone is to send.

@@ -121,9 +121,9 @@ func (b *Book) compareOrder(order *Order) {
 		b.adoptForeignRows(order) // A retry may have paid a row that the order's own part did not.
 		b.adoptForeignOutcomes(order, false)
 		if order.isResolvedList() && !order.PaysAllAccounts {
-			b.holdPaidAccounts(order)
-		} else if order.isResolvedList() {
-			b.holdAccountsPaidSinceList(order)
+			b.holdPaidAccounts(order, 0)
+		} else if order.isResolvedList() && order.isAmendment() {
+			b.holdPaidAccounts(order, b.findListStart(order))
 		}
 		if isComplete && order.IsSentByPhone() && order.HasRow(StatusQueued) {
 			b.voidForeignParts(order)

@@ -63,6 +63,14 @@ func (i orderIdentity) isFirstPart(part ForeignPart) bool {
 	return i.hasTag(part, 0)
 }
 
+// mayBeFirstUse reports whether part is of the order's key, by the tests that suit the first part to execute.
+func (i orderIdentity) mayBeFirstUse(part ForeignPart) bool {
+	spans := i.order.listParts()
+	secondSpan := spans[min(1, len(spans)-1)] // Version 0.3.0 can execute it without the first.
+	return i.isFirstPart(part) || i.findPart(part) >= 0 || i.hasTagOfFirstRow(part) ||
+		len(part.ID) == 0 && i.hasTag(part, secondSpan.FirstRow)
+}
+
 // hasKey reports whether part was signed for the order's key, whatever its rows.
 func (i orderIdentity) hasKey(part ForeignPart) bool {
 	if len(part.ID) > 0 && len(i.order.ID) > 0 {

@@ -11,45 +11,54 @@ import (
 
 // The history does not show which list a foreign payment belongs to: tags depend on the account's key, the order's key
 // and the positions of the rows. So a resolved list pays no account that another copy has ever paid (holdPaidAccounts).
-// Order.PaysAllAccounts lifts that rule, except for the payments since the first use of its key (adoptForeignRows).
+// Order.PaysAllAccounts lifts that rule, except for the payments since the first use of its key (adoptForeignRows). For
+// a retry or correction it lifts it only for the payments that are known to precede its list (findListStart).
 
-// holdPaidAccounts holds each queued row whose account a foreign entry has paid, or may have.
-func (b *Book) holdPaidAccounts(order *Order) {
-	var parts []ForeignPart
+// holdPaidAccounts holds each queued row whose account a foreign entry from firstIndex on has paid, or may have.
+func (b *Book) holdPaidAccounts(order *Order, firstIndex uint64) {
+	isAccountPaid, hasUnknownEntry := map[uint32]bool{}, b.CountUnread(firstIndex, b.ForeignEnd) > 0
 	for _, entry := range b.Foreign {
-		if len(entry.Parts) == 0 {
-			b.changeRows(order, StatusQueued, StatusHeld)
-			return
+		if entry.Index < firstIndex {
+			continue
 		}
-		parts = append(parts, entry.Parts...)
-	}
-	holdAccountsOfParts(order, parts)
-}
-
-// holdAccountsPaidSinceList holds each queued row of a retry or correction whose account a foreign entry has paid since
-// another copy began the list with the key of order.List.
-func (b *Book) holdAccountsPaidSinceList(order *Order) {
-	if order.isAmendment() {
-		list := &Order{Key: order.List.Key, Seed: b.deriveSeed(order.List.Key, 0), Rows: order.Rows}
-		holdAccountsOfParts(order, b.listPartsSinceStart(list))
-	}
-}
-
-// holdAccountsOfParts holds each queued row whose account one of parts has paid.
-func holdAccountsOfParts(order *Order, parts []ForeignPart) {
-	isAccountPaid := map[uint32]bool{}
-	for _, part := range parts {
-		for index, row := range part.Rows {
-			if outcome := part.Outcomes[index]; isPaid(outcome) || outcome == ledger.OutcomePaidOtherAmount {
-				isAccountPaid[row.Recipient] = true
+		hasUnknownEntry = hasUnknownEntry || len(entry.Parts) == 0
+		for _, part := range entry.Parts {
+			for index, row := range part.Rows {
+				if outcome := part.Outcomes[index]; isPaid(outcome) || outcome == ledger.OutcomePaidOtherAmount {
+					isAccountPaid[row.Recipient] = true
+				}
 			}
 		}
 	}
 	for index := range order.Rows {
-		if row := &order.Rows[index]; row.Status == StatusQueued && isAccountPaid[row.Recipient] {
+		if row := &order.Rows[index]; row.Status == StatusQueued && (hasUnknownEntry || isAccountPaid[row.Recipient]) {
 			row.Status = StatusHeld
 		}
 	}
+}
+
+// findListStart returns the index of the first entry of the list that order amends, or 0 if that is unknown. Another copy
+// may have paid the list under another key, and then amended it. Its start is known only if the list's rows exclude that.
+func (b *Book) findListStart(order *Order) uint64 {
+	list := b.config.FindOrder(order.List.Key)
+	lacksOutcome := func(row Row) bool { return !row.Status.IsFinal() || row.Status == StatusDismissed }
+	if list == nil || slices.ContainsFunc(list.Rows, lacksOutcome) {
+		return 0
+	}
+	// A file that pays nobody is not held, although another copy may have had the same rows rejected.
+	if list.IsFirstExecution() && list.List != nil && !list.HasRow(StatusConfirmed) && !list.PaysAllAccounts {
+		return 0
+	}
+	// An unread or withheld entry may be the start of another copy.
+	if !list.IsFirstExecution() && (len(b.Unread) > 0 || b.hasWithheldEntry()) {
+		return 0
+	}
+	firstIndex, _ := b.findFirstUse(b.buildIdentity(list))
+	return firstIndex
+}
+
+func (b *Book) hasWithheldEntry() bool {
+	return slices.ContainsFunc(b.Foreign, func(entry *ForeignEntry) bool { return entry.IsWithheld })
 }
 
 // adoptForeignRows finishes one queued row for each row that listPartsSinceStart has paid: an equal one, or in a list
@@ -92,8 +101,7 @@ func (b *Book) adoptForeignRows(order *Order) {
 		return
 	}
 	dismissOtherAmounts(order, paidCounts)
-	isWithheld := func(entry *ForeignEntry) bool { return entry.IsWithheld }
-	if (len(parts) > 0 || !order.FinalAt.IsZero()) && slices.ContainsFunc(b.Foreign, isWithheld) {
+	if (len(parts) > 0 || !order.FinalAt.IsZero()) && b.hasWithheldEntry() {
 		b.changeRows(order, StatusQueued, StatusHeld) // The key is used, and that entry may be of it.
 	}
 }
@@ -115,25 +123,15 @@ func dismissOtherAmounts(order *Order, unmatchedCounts map[ledger.Output]int) {
 // listPartsSinceStart returns the foreign parts that were signed or executed since the first use of the order's key, by
 // this Book or another, in the order of their signing. Single payments whose ID differs from the order's are omitted.
 func (b *Book) listPartsSinceStart(order *Order) (parts []ForeignPart) {
-	identity, firstIndex, isUsed := b.buildIdentity(order), order.ExecutionIndex, !order.FinalAt.IsZero()
-	secondPart := order.listParts()[min(1, len(order.listParts())-1)] // Version 0.3.0 can execute it without the first.
-	isFirstUse := func(part ForeignPart) bool {
-		return identity.isFirstPart(part) || identity.findPart(part) >= 0 || identity.hasTagOfFirstRow(part) ||
-			len(part.ID) == 0 && identity.hasTag(part, secondPart.FirstRow)
-	}
-	for _, entry := range b.Foreign {
-		if (!isUsed || entry.Index < firstIndex) && slices.ContainsFunc(entry.Parts, isFirstUse) {
-			firstIndex, isUsed = entry.Index, true
-		}
-	}
+	identity := b.buildIdentity(order)
+	firstIndex, isUsed := b.findFirstUse(identity)
 	if !isUsed {
 		return nil
 	}
-	firstIndex = min(firstIndex, b.findFirstOfAdjacentParts(identity))
 	bySequence, followsKey := func(a, b *ForeignEntry) int { return cmp.Compare(a.Sequence, b.Sequence) }, false
 	for _, entry := range slices.SortedFunc(slices.Values(b.Foreign), bySequence) {
 		for _, part := range entry.Parts {
-			followsKey = followsKey || isFirstUse(part)
+			followsKey = followsKey || identity.mayBeFirstUse(part)
 			hasOtherID := len(part.ID) > 0 && len(order.ID) > 0 && !bytes.Equal(part.ID, order.ID)
 			if (followsKey || entry.Index >= firstIndex) && !hasOtherID {
 				parts = append(parts, part)
@@ -141,6 +139,20 @@ func (b *Book) listPartsSinceStart(order *Order) (parts []ForeignPart) {
 		}
 	}
 	return parts
+}
+
+// findFirstUse returns the index of the first entry with the identity's key, by this Book or another, or 0 and false.
+func (b *Book) findFirstUse(identity orderIdentity) (firstIndex uint64, isUsed bool) {
+	firstIndex, isUsed = identity.order.ExecutionIndex, !identity.order.FinalAt.IsZero()
+	for _, entry := range b.Foreign {
+		if (!isUsed || entry.Index < firstIndex) && slices.ContainsFunc(entry.Parts, identity.mayBeFirstUse) {
+			firstIndex, isUsed = entry.Index, true
+		}
+	}
+	if !isUsed {
+		return 0, false
+	}
+	return min(firstIndex, b.findFirstOfAdjacentParts(identity)), true
 }
 
 // findFirstOfAdjacentParts returns the lowest entry index among the key's foreign parts that cover its file without a

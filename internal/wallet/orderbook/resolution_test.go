@@ -26,6 +26,7 @@ func buildResolvedList(firstAccount, rowCount int, parts ...paidPart) (*Book, *O
 	for index := range rowCount {
 		order.Rows = append(order.Rows, Row{Recipient: uint32(firstAccount + index), Amount: 5, Status: StatusQueued})
 	}
+	book.config.FindOrder = func(string) *Order { return nil }
 	book.assignSeed(order)
 	for index, part := range parts {
 		tag := order.getTag(Span{FirstRow: part.tagRow})
@@ -122,14 +123,60 @@ func TestUpgradedListSkipsOnlyTheAccountsPaidSinceItsStart(t *testing.T) {
 	}
 }
 
-// Accounts 100 to 109 were paid before the list began, and 110 to 119 by another copy's correction of it.
+// buildCorrection returns a book and a resolved correction of the accounts 100 to 119. Its list has the key of parts,
+// and 20 rows with outcome.
+func buildCorrection(outcome ledger.Outcome, parts ...paidPart) (_ *Book, list, correction *Order) {
+	book, list := buildResolvedList(0, 20, parts...)
+	for index := range list.Rows {
+		list.Rows[index].setOutcome(outcome)
+	}
+	_, correction = buildResolvedList(100, 20)
+	list.List = &ListLink{Key: list.Key}
+	correction.Key, correction.List, correction.IsResolved, correction.PaysAllAccounts = "correction", list.List, true, true
+	book.assignSeed(correction)
+	book.ForeignEnd, book.config.FindOrder = uint64(len(parts)), func(key string) *Order { return map[string]*Order{list.Key: list}[key] }
+	return book, list, correction
+}
+
+// Accounts 100 to 109 were paid before another copy began the list, and 110 to 119 by that copy's correction of it.
 func TestPayAllOfACorrectionHoldsTheAccountsPaidSinceItsList(t *testing.T) {
-	book, order := buildResolvedList(100, 20, paidPart{otherKeyRow, 100}, firstPart, paidPart{otherKeyRow, 110})
-	order.Key, order.Seed, order.List = "correction", nil, &ListLink{Key: order.Key}
-	book.assignSeed(order)
-	order.IsResolved, order.PaysAllAccounts = true, true
-	if book.compareOrder(order); order.Rows[5].Status != StatusQueued || order.Rows[15].Status != StatusHeld {
-		t.Errorf("the rows are %s and %s, expected queued and held", order.Rows[5].Status, order.Rows[15].Status)
+	for _, start := range []paidPart{firstPart, {10, 10}} {
+		book, _, order := buildCorrection(ledger.OutcomePaidBefore, paidPart{otherKeyRow, 100}, start, paidPart{otherKeyRow, 110})
+		if book.compareOrder(order); order.Rows[5].Status != StatusQueued || order.Rows[15].Status != StatusHeld {
+			t.Errorf("start %v: the rows are %s and %s, expected queued and held", start, order.Rows[5].Status, order.Rows[15].Status)
+		}
+	}
+}
+
+// Entry 0 has paid accounts 100 to 109, and entry 2 accounts 110 to 119. This copy's first entry of the list follows entry 1.
+func TestPayAllOfACorrectionIgnoresOnlyPaymentsBeforeAKnownStart(t *testing.T) {
+	withholdEntry := func(book *Book, index int) { book.Foreign[index].Parts, book.Foreign[index].IsWithheld = nil, true }
+	for name, test := range map[string]struct {
+		outcome  ledger.Outcome
+		change   func(book *Book, list *Order)
+		expected Status
+	}{
+		"own list":           {ledger.OutcomeConfirmed, func(*Book, *Order) {}, StatusQueued},
+		"held row":           {ledger.OutcomeConfirmed, func(_ *Book, list *Order) { list.Rows[0].Status = StatusHeld }, StatusHeld},
+		"dismissed row":      {ledger.OutcomeConfirmed, func(_ *Book, list *Order) { list.Rows[0].Status = StatusDismissed }, StatusHeld},
+		"earlier release":    {ledger.OutcomeConfirmed, func(_ *Book, list *Order) { list.ExecutionIndex = 0 }, StatusHeld},
+		"withheld before":    {ledger.OutcomeConfirmed, func(book *Book, _ *Order) { withholdEntry(book, 1) }, StatusQueued},
+		"withheld after":     {ledger.OutcomeConfirmed, func(book *Book, _ *Order) { withholdEntry(book, 2) }, StatusHeld},
+		"unread before":      {ledger.OutcomeConfirmed, func(book *Book, _ *Order) { book.Unread = []IndexRange{{1, 2}} }, StatusQueued},
+		"unread after":       {ledger.OutcomeConfirmed, func(book *Book, _ *Order) { book.Unread = []IndexRange{{2, 3}} }, StatusHeld},
+		"withheld start":     {ledger.OutcomePaidBefore, func(book *Book, _ *Order) { withholdEntry(book, 1) }, StatusHeld},
+		"unread start":       {ledger.OutcomePaidBefore, func(book *Book, _ *Order) { book.Unread = []IndexRange{{1, 2}} }, StatusHeld},
+		"rejected file":      {ledger.OutcomeUnknownAccount, func(*Book, *Order) {}, StatusHeld},
+		"rejected new week":  {ledger.OutcomeInsufficientFunds, func(_ *Book, list *Order) { list.PaysAllAccounts = true }, StatusQueued},
+		"rejected, not file": {ledger.OutcomeInsufficientFunds, func(_ *Book, list *Order) { list.List = nil }, StatusQueued},
+	} {
+		book, list, order := buildCorrection(test.outcome, paidPart{otherKeyRow, 100}, unrelatedPart, paidPart{otherKeyRow, 110})
+		list.ExecutionIndex, list.FinalAt = 2, time.Unix(1, 0)
+		order.IsKeyNew, order.IsCarried = true, true // A code waits for no unread entry.
+		test.change(book, list)
+		if book.compareOrder(order); order.Rows[5].Status != test.expected || order.Rows[15].Status != StatusHeld {
+			t.Errorf("%s: the rows are %s and %s, expected %s and held", name, order.Rows[5].Status, order.Rows[15].Status, test.expected)
+		}
 	}
 }
 
@@ -166,25 +213,21 @@ func TestPayAllOfACorrectionWaitsForEveryUnreadTransaction(t *testing.T) {
 }
 
 // Another copy's correction has paid the accounts, and no foreign part has a tag of the list's key.
-func TestKnownIssuePayAllOfACorrectionMissesTheStartOfItsList(t *testing.T) {
+func TestPayAllOfACorrectionHoldsPaidAccountsWithoutTheStartOfItsList(t *testing.T) {
 	book, order := buildResolvedList(0, 20, paidPart{otherKeyRow, 10})
 	order.IsResolved, order.PaysAllAccounts, order.List = true, true, &ListLink{Key: "list"}
-	var violation error
 	if book.compareOrder(order); order.Rows[15].Status == StatusQueued {
-		violation = errors.New("the corrected row is queued, expected held or final")
+		t.Error("the corrected row is queued, expected held or final")
 	}
-	knownissue.ExpectFailure(t, violation)
 }
 
 // Another copy began the list at row 10 by ResolveHeld, and its correction then paid the accounts 100 to 109.
-func TestKnownIssuePayAllOfACorrectionMissesAListBegunAfterHeldRows(t *testing.T) {
+func TestPayAllOfACorrectionHoldsPaidAccountsOfAListBegunAfterHeldRows(t *testing.T) {
 	book, order := buildResolvedList(100, 20, paidPart{10, 10}, paidPart{otherKeyRow, 100})
 	order.Key, order.Seed, order.List = "correction", nil, &ListLink{Key: order.Key}
 	book.assignSeed(order)
 	order.IsResolved, order.PaysAllAccounts = true, true
-	var violation error
 	if book.compareOrder(order); order.Rows[5].Status == StatusQueued {
-		violation = errors.New("the corrected row is queued, expected held or final")
+		t.Error("the corrected row is queued, expected held or final")
 	}
-	knownissue.ExpectFailure(t, violation)
 }
