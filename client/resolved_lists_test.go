@@ -140,6 +140,43 @@ func TestKeyWhoseFirstRowWasHeldIsNotPaidAgain(t *testing.T) {
 	})
 }
 
+// The first restored wallet pays only the new accounts. The second has the file in another order, and pays the rest.
+func TestReorderedListSkipsThePartsAfterHeldRows(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		lost, rows := n.connectPhone(0, lossless), buildList(8, 5)
+		lost.payAndConfirm("week before", rows[0], rows[1], rows[4])
+		n.Require(lost.Close())
+		phone := n.restoreFromPhrase(0)
+		_, err := phone.Pay(Order{Key: "week", Outputs: rows, HasRandomKey: true, IsRepeat: true})
+		n.Require(err)
+		phone.payUnpaidAccounts("week", 3)
+		n.Require(phone.Close())
+		slices.Reverse(rows)
+		n.restoreFromPhrase(0).payListAndAllHeld(rows)
+		n.ExpectSpent(0, (3+8)*5)
+	})
+}
+
+// The wallet signs the tag of row 0 twice: after the held rows, and then for those.
+func TestListIsFinishedAfterItsNewAccounts(t *testing.T) {
+	for _, hasRandomKey := range []bool{false, true} {
+		t.Run(fmt.Sprint("HasRandomKey ", hasRandomKey), func(t *testing.T) {
+			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+				lost, rows := n.connectPhone(0, lossless), buildList(6, 5)
+				lost.payAndConfirm("week before", rows[:3]...)
+				n.Require(lost.Close())
+				phone := n.replaceKey()
+				_, err := phone.Pay(Order{Key: "week", Outputs: rows, HasRandomKey: hasRandomKey})
+				n.Require(err)
+				phone.payUnpaidAccounts("week", 3)
+				phone.payAllHeld("week")
+				phone.waitForStatus("week", StatusConfirmed, recoveryTimeout)
+				n.ExpectSpent(0, (3+6)*5)
+			})
+		})
+	}
+}
+
 // Reading a long history takes hours, and no other decision is possible for a queued list.
 func TestCancelledListDoesNotWaitForTheHistory(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {

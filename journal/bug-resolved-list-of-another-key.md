@@ -38,10 +38,9 @@ of its first row's index, because a resolved list can now start after a held row
 | `pay-all` dismissed the 720 unpaid rows of a list that 0.3.0 had started | Without `ExecutionIndex`, every earlier week counted as paid since its start | The upgrade sets it to `ForeignEnd`. An earlier start is read again as a foreign entry, and lowers it | `TestUpgradedListSkipsOnlyTheAccountsPaidSinceItsStart` |
 | `pay-all` of a correction paid 1 of 2 rows that the lost phone had corrected | Only the correction's own key was searched | Rows stay held if their accounts were paid since the first foreign use of the list's key (`holdAccountsPaidSinceList`), also by a later week or for a second row of the account. It waits for the whole history, except for a code: requiring that first left a code held, since it is signed offline. If the read entries show no such use, `pay-all` pays them | `TestPayAllOfACorrectionHoldsTheAccountsPaidSinceItsList`, `TestPayAllOfACorrectionWaitsForEveryUnreadTransaction` |
 
-**Still open.** If unpaid rows precede a part of `resolve pay` and the file's lines then move, nothing gives that part's first row (`TestKnownIssueEditedListMissesAPartAfterHeldRows`). Trying every index was not attempted:
-by calculation, the 24-bit tags of 60,000 indexes match one of an earlier week's 500 parts with a probability of 83%, which would stop most new weeks.
+The first of those fixes [missed a part after held rows](bug-edited-list-after-held-rows.md).
 
-That search missed the start of many lists, and [was replaced](bug-correction-after-held-rows.md).
+The third missed the start of many lists, and [was replaced](bug-correction-after-held-rows.md).
 
 **Still open.** If earlier weeks paid the same accounts and no tag matches, no decision finishes an interrupted list (`TestKnownIssueInterruptedLaterWeekOfAnotherKeyIsNotFinished`). A history of one whole list and one full part is also
 that of a whole list and a finished shorter one, after which every row is due. The wallet gets the same input, and the right results differ. The user must supply the remaining rows.

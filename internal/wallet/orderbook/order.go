@@ -297,6 +297,15 @@ func (o *Order) listQueuedSpans() (spans []Span) {
 
 func (o *Order) getTag(span Span) ledger.OrderTag { return computeTag(o.Seed, span) }
 
+// selectTag returns the tag with which span is signed. One that follows only held rows gets that of row 0. Every key thus
+// starts with that tag, which another copy finds even if the lines of its file have moved.
+func (o *Order) selectTag(span Span) ledger.OrderTag {
+	if !o.CancelRequested && !slices.ContainsFunc(o.Rows[:span.FirstRow], func(row Row) bool { return row.Status != StatusHeld }) {
+		span.FirstRow = 0
+	}
+	return o.getTag(span)
+}
+
 func computeTag(seed []byte, span Span) ledger.OrderTag {
 	digest := sha256.Sum256(binary.AppendUvarint(slices.Clip(seed), uint64(span.FirstRow)))
 	return ledger.OrderTag(digest[:])

@@ -2,12 +2,10 @@ package orderbook
 
 import (
 	"crypto/ed25519"
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
@@ -192,14 +190,21 @@ func TestEditedListSkipsAPartThatWasResolvedBeforeTheFirst(t *testing.T) {
 }
 
 // The key has paid only rows 10 to 19, by ResolveHeld. The order lacks the file's first row.
-func TestKnownIssueEditedListMissesAPartAfterHeldRows(t *testing.T) {
-	book, order := buildResolvedList(1, 19, paidPart{10, 10})
+func TestEditedListSkipsAPartAfterHeldRows(t *testing.T) {
+	lost, list := buildResolvedList(0, 20, paidPart{otherKeyRow, 0})
+	lost.holdPaidAccounts(list, 0)
+	contents := list.newContents(0, 0)
+	addPart(&contents, list, list.listQueuedSpans()[0])
+
+	book, order := buildResolvedList(1, 19, paidPart{otherKeyRow, 0})
+	book.Foreign = append(book.Foreign, &ForeignEntry{Index: 1, Sequence: 1, Parts: splitForeignParts(&contents, make([]ledger.Outcome, 10))})
 	order.IsResolved, order.PaysAllAccounts = true, true
-	var violation error
 	if book.compareOrder(order); order.Rows[15].Status == StatusQueued {
-		violation = errors.New("the paid row is queued, expected held or final")
+		t.Error("the paid row is queued, expected held or final")
 	}
-	knownissue.ExpectFailure(t, violation)
+	if order.Rows[5].Status != StatusQueued {
+		t.Errorf("the row of an earlier week is %s, expected queued", order.Rows[5].Status)
+	}
 }
 
 // A correction has IsKeyNew, but its list may have begun before the latest maxAwaitedEntries entries.

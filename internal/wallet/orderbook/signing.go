@@ -181,7 +181,7 @@ func canMerge(contents *ledger.UnsignedTransaction, order *Order, span Span) boo
 }
 
 func addPart(contents *ledger.UnsignedTransaction, order *Order, span Span) {
-	part := ledger.Part{Tag: order.getTag(span), RowCount: span.RowCount, IsCancelled: order.CancelRequested, IsForced: order.IsForced}
+	part := ledger.Part{Tag: order.selectTag(span), RowCount: span.RowCount, IsCancelled: order.CancelRequested, IsForced: order.IsForced}
 	copy(part.ID[:], order.ID)
 	contents.Check = max(contents.Check, order.getCheck())
 	contents.Outputs = append(contents.Outputs, order.ListOutputs(span.FirstRow, span.RowCount)...)
@@ -243,6 +243,7 @@ func (b *Book) replaceTransaction(transaction *Transaction) {
 	signed, _ := transaction.Signed.Decode() // checkTransaction has decoded it.
 	contents.Check, contents.KnownCount = signed.Check, signed.KnownCount
 	for index, part := range signed.Parts {
+		contents.Parts[index].Tag = part.Tag
 		contents.Parts[index].ID = part.ID // A transaction of version 0.3.0 may have no room for them.
 	}
 	isLoneCode := first.IsCarried && !first.IsLimitFixed && transaction.CountRows() == 1 &&
