@@ -8,6 +8,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/wallet/orderbook"
+	"github.com/bilvana/mixledger/internal/wallet/outbox"
 )
 
 // A payment that leaves when its phone reconnects lets a reader of the ledger match the account with the phone. So
@@ -144,10 +145,19 @@ func (w *wallet) advanceOnlineTime(height uint64, gap time.Duration) {
 }
 
 // noteLostLink runs before each packet that is built while the phone is not connected. It revokes the acknowledgements,
-// since an entry may have lost what it acknowledged.
+// since an entry may have lost what it acknowledged. It keeps those of an order whose delay has just ended: that has left
+// at a random time, and would otherwise get a new delay whenever an outage precedes its reply.
 func (w *wallet) noteLostLink() {
+	var kept []*orderbook.Transaction
+	for _, order := range w.book.Orders {
+		if count := w.book.OnlineCount; order.LeavesAt > 0 && order.LeavesAt <= count && count < order.LeavesAt+outbox.ReplyLag {
+			kept = append(kept, w.book.ListTransactions(order)...)
+		}
+	}
 	for _, transaction := range w.book.Transactions {
-		w.setUnacknowledged(transaction.Sequence, true)
+		if !slices.Contains(kept, transaction) {
+			w.setUnacknowledged(transaction.Sequence, true)
+		}
 	}
 }
 

@@ -384,5 +384,5 @@ Each scenario then ran once with that fix, and passed under both schedules. The 
 ## A test that fails once in 200 runs
 
 `client.TestOneOfThreeRunningCopiesConfirmsAPayment/7s` failed 5 of 1,000 runs. The traces show fair turns at the entry. With three copies, each waits 160 s for its turn,
-which is an outage, so its payment gets the [documented delay](../docs/client.md#after-an-outage). By reading, a delay that ends with the turn is drawn again, so no limit holds for every draw.
+which is an outage, so its payment gets the [documented delay](../docs/client.md#after-an-outage). A delay that ended with the turn was drawn again, which is [fixed](bug-delay-drawn-again.md).
 The test and its 20 minutes are unchanged.
