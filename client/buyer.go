@@ -126,6 +126,7 @@ func (w *wallet) signQueryCode(getQuery func() *ledger.Query) (string, error) {
 
 // AcceptReceiptCode verifies Carried.ReceiptCode against genesis, without the network, and applies it. It
 // returns the payment. That is final, unless the code was void: it then has a new Code, NeedsCode or StatusHeld.
+// If another copy's code has paid the order, it is confirmed with ReasonAlreadyPaid.
 // For the reply to a query it returns the zero Payment, and GetBalance has the result.
 func (c *Client) AcceptReceiptCode(code string) (Payment, error) {
 	w := c.wallet
@@ -154,6 +155,10 @@ func (c *Client) AcceptReceiptCode(code string) (Payment, error) {
 	confirmation.Proof.Height = header.proof.Header.Height
 	err = w.applyAndCommit(0, func() error {
 		_, _, err := w.applyConfirmation(0, header, confirmation)
+		if err == nil && w.hasSamePart(target, transaction) { // The code may be that of another copy.
+			proofTime := w.config.Network.genesis.GetSlotStart(header.proof.Header.Slot)
+			w.book.AdoptPaidCode(target, transaction, &confirmation.Page, proofTime)
+		}
 		return err
 	})
 	if err != nil {
@@ -174,20 +179,22 @@ func (c *Client) AcceptReceiptCode(code string) (Payment, error) {
 // findCodePayment returns the order of which transaction is a code, or nil.
 func (w *wallet) findCodePayment(transaction ledger.Transaction) *orderbook.Order {
 	id := transaction.ComputeID().String()
-	contents, _ := transaction.Decode() // An invalid one matches nothing.
-	hasSamePart := func(order *orderbook.Order) bool {
-		if len(contents.Parts) != 1 || len(order.Rows) != 1 || contents.Account != w.book.Number {
-			return false
-		}
-		fingerprint := ledger.ComputeFingerprint(contents.Parts[0].Tag, contents.Payout, contents.Outputs)
-		return slices.Contains(order.ListFingerprints(), fingerprint)
-	}
 	for _, order := range w.listOrders() {
-		if order.CodeID == id || hasSamePart(order) {
+		if order.CodeID == id || w.hasSamePart(order, transaction) {
 			return order
 		}
 	}
 	return nil
+}
+
+// hasSamePart reports whether transaction has one part, with the fingerprint of the only row of order.
+func (w *wallet) hasSamePart(order *orderbook.Order, transaction ledger.Transaction) bool {
+	contents, _ := transaction.Decode() // An invalid one matches nothing.
+	if len(contents.Parts) != 1 || len(order.Rows) != 1 || contents.Account != w.book.Number {
+		return false
+	}
+	fingerprint := ledger.ComputeFingerprint(contents.Parts[0].Tag, contents.Payout, contents.Outputs)
+	return slices.Contains(order.ListFingerprints(), fingerprint)
 }
 
 func (w *wallet) applyBalanceReply(header certifiedHeader, sealed []byte) error {

@@ -127,21 +127,3 @@ func TestKnownIssueRestoreUnderTheFirstReleaseIsEstimated(t *testing.T) {
 		})
 	}
 }
-
-func TestKnownIssueReceiptOfAnotherCopysCodeDoesNotSettleThePayment(t *testing.T) {
-	runNetwork(t, 1, nil, func(n *testNetwork) {
-		buyer, seller := n.openOfflinePhone(0), n.connectPhone(1, lossless)
-		backup := buyer.copyStore()
-		buyer.acceptReceipt(seller.carry(buyer.signCode("tea", newOutput(1, 3), ""), StatusConfirmed, settleTimeout))
-		paid := seller.carry(buyer.signCode("bread", newOutput(1, 5), ""), StatusConfirmed, settleTimeout)
-
-		code := buyer.restore(backup).signCode("bread", newOutput(1, 5), "")
-		payment, err := buyer.AcceptReceiptCode(paid.ReceiptCode)
-		n.Require(err)
-		n.ExpectSpent(0, 8)
-		if !payment.Status.IsFinal() && payment.Code == code {
-			err = errors.New("the payment is open and has the same code after its receipt")
-		}
-		knownissue.ExpectFailure(n.t, err)
-	})
-}
