@@ -48,9 +48,15 @@ func (w *Wallet) DiscardCarried(id string) error {
 	return exportError(err)
 }
 
-// SignBalanceCode returns a balance query for another phone to carry. Pass its answer to Scan.
+// SignBalanceCode returns a balance query for another phone to carry. Pass its answer to Scan. Unless the wallet is
+// started, SignHistoryCode then asks for any new incoming payments.
 func (w *Wallet) SignBalanceCode() (string, error) {
-	return exportResult(callSession(w, false, func(s *wallet.Session) (string, error) { return s.Client.SignBalanceCode() }))
+	return exportResult(callSession(w, false, func(s *wallet.Session) (string, error) {
+		if err := s.RequestIncomingByCode(); err != nil {
+			return "", err
+		}
+		return s.Client.SignBalanceCode()
+	}))
 }
 
 // SignHistoryCode is SignBalanceCode for the next page of history that the wallet lacks, or returns an empty string.
