@@ -14,4 +14,4 @@ A payment that was not acknowledged, or had no reply for longer, may still be un
 **Cost.** In that case the resend names the account to one exit at the reconnection. If the acknowledged packet was also lost in the mix, the ledger shows the payment then.
 Nobody can aim an outage at those two slots, since the delay is secret.
 
-**Test.** `client.TestDelayIsRepeatedOnlyIfThePaymentMayBeUnsent`. The test that failed is unchanged.
+**Test.** `client.TestDelayIsRepeatedOnlyIfThePaymentMayBeUnsent`. The test that failed is unchanged, and its `7s` case passed 3,000 runs.
