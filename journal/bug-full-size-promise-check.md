@@ -45,4 +45,8 @@ was worse in each pair on two cores, so it probably reaches that point sooner. O
 That run also broke `false_outcome`, for 223 payments, whose outcomes, from 415 s on, all precede the time of block 28. That is the median validator's estimate, 478 s, and the progress log
 shows the block saved at 406 s, before those outcomes. It broke `no_outcome` for 774, after other work had begun to share the machine.
 
+**With that fixed,** a18b39e had the machine to itself. The processors averaged 88% busy and no longer waited for the disk, and workers were up to 7.9 s late. There was no fork,
+duplicate or false outcome. It broke `missed_deadline` (20,607 of 708,060), `send_rate` (no onion in 5.9% of the slots), `slow_recovery` (17 and 41 s), `underfull_block` (31)
+and `no_outcome` (56 of 991,424, while the backlog was still draining).
+
 **Test.** None runs in CI, since the scenario needs the whole machine for 14 minutes.

@@ -12,6 +12,8 @@ took 13 s to delete, beside other work. That alone almost uses the 15 s in which
 **Fix.** A stop leaves the file, and the next start overwrites it in place (`vfs.ScratchPool`). Its old contents do no harm, since only records
 with a checksum in memory are read. A generation is also first written at 64 records, not 32, since the earlier write saved no memory.
 
+**Rerun.** In the same scenario at a18b39e the processors waited for the disk for 0.1 cores on average.
+
 **Tried on paper.** Extents in the order of their allocation give a dense file, but a snapshot would then need 120,000 random reads on a host without page cache.
 Filling the holes writes 384 MB at the first payout.
 

@@ -371,8 +371,8 @@ All 18 scenarios ran under both schedules at f28d080, beside testers' networks, 
 As a control, seven of those scenarios ran again under `nice -n -15`, beside the same CI, with unchanged files. All 14 runs passed. That build, 3f1a5a0, also had later fixes, so the
 control is not exact. `halt-15-min` was left out for its length.
 
-**Repeated** under `nice -n -12`, beside other work: the nine scenarios of `test/faults/` at a5ebe7b, and `combined/` and `backlog/` at 6b7fe38. `halt-15-min` had not ended when this was written.
-32 of the other 34 runs passed. Both failures were under `poisson`.
+**Repeated** under `nice -n -12`, beside other work: the nine scenarios of `test/faults/` at a5ebe7b, and `combined/` and `backlog/` at 6b7fe38.
+34 of the 36 runs passed. Both failures were under `poisson`.
 
 | run | failure | cause |
 |---|---|---|
