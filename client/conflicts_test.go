@@ -292,9 +292,36 @@ func TestPayoutIsHeldIfItsKeyHasPaidOwnMoney(t *testing.T) {
 		n.Require(original.Close())
 		phone := n.restoreFromPhrase(0).readHistory()
 		n.Require(phone.repeatKeyAsPayout())
-		phone.payHeldAgain("week")
+		phone.payAllHeld("week")
 		phone.waitForStatus("week", StatusRejected, recoveryTimeout) // No such payout is approved.
 	})
+}
+
+// The key has paid two of three rows from the account's own money. With 280 later transactions the payout is held unread.
+func TestResolvedPayoutSkipsTheRowsThatItsKeyHasPaid(t *testing.T) {
+	for _, laterCount := range []uint64{0, 280} {
+		t.Run(fmt.Sprint(laterCount), func(t *testing.T) {
+			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+				original := n.connectPhone(0, lossless)
+				original.payAndConfirm("week", buildList(2, 5)...)
+				n.Require(original.Close())
+				n.executeCancels(0, 1, laterCount)
+				phone := n.restoreFromPhrase(0)
+				_, err := phone.Pay(Order{Key: "week", Outputs: buildList(3, 5), PayoutID: DerivePayoutID("week")})
+				n.Require(err)
+				phone.payHeldAgain("week")
+				phone.waitForStatus("week", StatusConfirmed, time.Hour)
+				payment, err := phone.GetPayment("week")
+				n.Require(err)
+				// No such payout is approved, so a row that is sent is rejected.
+				for index, expected := range []Status{StatusConfirmed, StatusConfirmed, StatusRejected} {
+					if status := payment.Rows[index].Status; status != expected {
+						t.Errorf("row %d is %s, expected %s", index, status, expected)
+					}
+				}
+			})
+		})
+	}
 }
 
 func TestPayoutWaitsForTheUnreadPaymentOfItsKey(t *testing.T) {

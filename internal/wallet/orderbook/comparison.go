@@ -33,9 +33,16 @@ func (o *Order) isResolvedList() bool {
 	return o.IsResolved && (len(o.Rows) > 1 || o.List != nil) && len(o.PayoutID) == 0
 }
 
+// skipsRowsOfKey reports whether the order is a resolved payout that must not pay the rows that its key has paid without
+// a payout.
+func (o *Order) skipsRowsOfKey() bool {
+	return o.IsResolved && len(o.Rows) > 1 && len(o.PayoutID) > 0 && !o.IsKeyNew && !o.PaysAllAccounts
+}
+
 // needsWholeHistory reports whether the order is a resolved list from which any foreign entry may remove a row.
 func (o *Order) needsWholeHistory() bool {
-	return o.isResolvedList() && (!o.PaysAllAccounts || !o.IsKeyNew || !o.FinalAt.IsZero() || o.isAmendment() && o.IsSentByPhone())
+	return o.skipsRowsOfKey() ||
+		o.isResolvedList() && (!o.PaysAllAccounts || !o.IsKeyNew || !o.FinalAt.IsZero() || o.isAmendment() && o.IsSentByPhone())
 }
 
 // isAmendment reports whether the order is a retry or correction of the list with the key of o.List.
@@ -99,7 +106,8 @@ func (b *Book) compareIfReady(order *Order) {
 		return
 	}
 	isHeldAnyway := order.IsLimitFixed && order.Limit == 0
-	if count := b.countAwaited(order); count == 0 || count > maxAwaitedEntries && !order.isResolvedList() || isHeldAnyway {
+	awaitsAnyCount := order.isResolvedList() || order.skipsRowsOfKey()
+	if count := b.countAwaited(order); count == 0 || count > maxAwaitedEntries && !awaitsAnyCount || isHeldAnyway {
 		b.compareOrder(order)
 	}
 }

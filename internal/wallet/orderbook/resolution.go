@@ -64,7 +64,7 @@ func (b *Book) hasWithheldEntry() bool {
 // adoptForeignRows finishes one queued row for each row that listPartsSinceStart has paid: an equal one, or in a list
 // one with its account. The row is confirmed if it is equal and proven to be of the order's key, and otherwise dismissed.
 func (b *Book) adoptForeignRows(order *Order) {
-	if len(order.PayoutID) > 0 {
+	if len(order.PayoutID) > 0 && (!order.skipsRowsOfKey() || !b.hasPaidKeyWithoutPayout(order)) {
 		return
 	}
 	parts, outputs := b.listPartsSinceStart(order), order.ListOutputs(0, len(order.Rows))
