@@ -11,6 +11,8 @@ command and corrected both. `pay-all` of that correction paid the first account 
 and counts only if every row of it has an outcome of the ledger: a held or dismissed row shows that the list may have been paid under another key before. A file that paid nobody is never held, so its start counts only after `pay-all`.
 An unread or undisclosed entry since the start holds every row, also of a code. After `pay-all`, the error names the cause and no longer offers `pay-all`.
 
+**What failed first.** A list that took every outcome from the history counted as begun at entry 0, so a due row stayed held. An earlier tester's script showed that on real processes.
+
 **Not covered.** `pay-all` of the list itself says that it is a new week. If that is false, [its rows are paid twice](bug-resolved-list-of-another-key.md), and so are its corrections.
 
 **Cost.** If the start is unknown, a due row for an account that another copy has ever paid needs `dismiss` and a file of its own.

@@ -77,3 +77,20 @@ func TestPayAllOfACorrectionInANewWeekPaysAnAccountOfTheWeekBefore(t *testing.T)
 		requireSpent(t, n, restored, 40)
 	})
 }
+
+// The restored phone sends no row of the list, and takes every outcome from the history.
+func TestPayAllOfACorrectionOfAnotherCopysListPaysAnAccountOfTheWeekBefore(t *testing.T) {
+	t.Parallel()
+	inprocess.Run(t, 4, func(t *testing.T, n *inprocess.Network) {
+		lost, list := openSession(t, n.GetPhoneConfig(0), false), buildListOrder("list", 1, unknownAccount, unknownAccount+1)
+		list.IsRepeat = true
+		payUntilFinalOrHeld(n, lost, buildListOrder("week before", 1, 2, 3))
+		payUntilFinalOrHeld(n, lost, list)
+		payMissing(n, lost, buildListOrder("fix", 1, 2, unknownAccount+1))
+		restored := openRestoredSession(t, n, lost)
+		payUntilFinalOrHeld(n, restored, list)
+		resolveUntilFinalOrHeld(n, restored, "list", restored.Client.PayAllHeld)
+		payAllOfCorrection(n, restored, 1, 2, 3)
+		requireSpent(t, n, restored, 60)
+	})
+}

@@ -53,7 +53,9 @@ func (b *Book) findListStart(order *Order) uint64 {
 	if !list.IsFirstExecution() && (len(b.Unread) > 0 || b.hasWithheldEntry()) {
 		return 0
 	}
-	firstIndex, _ := b.findFirstUse(b.buildIdentity(list))
+	// A list that took every outcome from foreign entries has FinalAt, but no ExecutionIndex.
+	hasOwnEntry := slices.ContainsFunc(list.Rows, func(row Row) bool { return row.TransactionID != "" })
+	firstIndex, _ := b.findFirstUse(b.buildIdentity(list), hasOwnEntry)
 	return firstIndex
 }
 
@@ -124,7 +126,7 @@ func dismissOtherAmounts(order *Order, unmatchedCounts map[ledger.Output]int) {
 // this Book or another, in the order of their signing. Single payments whose ID differs from the order's are omitted.
 func (b *Book) listPartsSinceStart(order *Order) (parts []ForeignPart) {
 	identity := b.buildIdentity(order)
-	firstIndex, isUsed := b.findFirstUse(identity)
+	firstIndex, isUsed := b.findFirstUse(identity, !order.FinalAt.IsZero())
 	if !isUsed {
 		return nil
 	}
@@ -142,8 +144,9 @@ func (b *Book) listPartsSinceStart(order *Order) (parts []ForeignPart) {
 }
 
 // findFirstUse returns the index of the first entry with the identity's key, by this Book or another, or 0 and false.
-func (b *Book) findFirstUse(identity orderIdentity) (firstIndex uint64, isUsed bool) {
-	firstIndex, isUsed = identity.order.ExecutionIndex, !identity.order.FinalAt.IsZero()
+// hasOwnEntry says that the order's ExecutionIndex is set.
+func (b *Book) findFirstUse(identity orderIdentity, hasOwnEntry bool) (firstIndex uint64, isUsed bool) {
+	firstIndex, isUsed = identity.order.ExecutionIndex, hasOwnEntry
 	for _, entry := range b.Foreign {
 		if (!isUsed || entry.Index < firstIndex) && slices.ContainsFunc(entry.Parts, identity.mayBeFirstUse) {
 			firstIndex, isUsed = entry.Index, true

@@ -169,7 +169,7 @@ func TestPayAllOfACorrectionIgnoresOnlyPaymentsBeforeAKnownStart(t *testing.T) {
 		"rejected, not file": {ledger.OutcomeInsufficientFunds, func(_ *Book, list *Order) { list.List = nil }, StatusQueued},
 	} {
 		book, list, order := buildCorrection(test.outcome, paidPart{otherKeyRow, 100}, unrelatedPart, paidPart{otherKeyRow, 110})
-		list.ExecutionIndex, list.FinalAt = 2, time.Unix(1, 0)
+		list.ExecutionIndex, list.Rows[1].TransactionID = 2, "own"
 		order.IsKeyNew, order.IsCarried = true, true // A code waits for no unread entry.
 		test.change(book, list)
 		if book.compareOrder(order); order.Rows[5].Status != test.expected || order.Rows[15].Status != StatusHeld {
