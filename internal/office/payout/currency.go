@@ -83,8 +83,10 @@ func (r *listReader) collectMentions(row sheet.Row) {
 	r.describeSurroundingText(row.Number, rowText)
 	mentionCount := len(r.units.mentions)
 	r.units.addMentions(row.Number, rowText, r.options.Currency)
-	if unit := unnamedCurrency.FindString(rowText); unit != "" && len(r.units.mentions) == mentionCount && row.Number != r.layout.headerRow && r.options.Currency.Code != "" {
-		r.units.mentions = append(r.units.mentions, mention{row: row.Number, unit: unit})
+	if row.Number != r.layout.headerRow && r.options.Currency.Code != "" {
+		if unit := findUnnamedCurrency(rowText, r.options.Currency, len(r.units.mentions) > mentionCount); unit != "" {
+			r.units.mentions = append(r.units.mentions, mention{row: row.Number, unit: unit})
+		}
 	}
 	r.marks.collectLegend(row, rowText)
 	// A field can start in any cell or line of the row.

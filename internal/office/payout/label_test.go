@@ -212,7 +212,7 @@ func TestScaleInATitleOrANumberFormatIsRefused(t *testing.T) {
 }
 
 func TestKnownIssueWordThatSpellsACurrencyRefusesACleanList(t *testing.T) {
-	for _, title := range []string{"Filter: ALL", "Lira district payout", "Amounts in bold were changed"} {
+	for _, title := range []string{"Filter: ALL", "Lira district payout", "Amounts in bold were changed", "Paid in mobile currency"} {
 		t.Run(title, func(t *testing.T) {
 			list, err := ReadList(buildTitledList(title), dollarOptions)
 			if err != nil {
@@ -236,14 +236,30 @@ func TestUnitOfTenThousandIsRefusedWithAnyGrouping(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAnyWordsBetweenInAndCurrencyRefuseACleanList(t *testing.T) {
-	for _, title := range []string{"All rows are in the same currency", "Paid in US currency", "Week 2: no change in the currency rate"} {
-		t.Run(title, func(t *testing.T) {
-			list, err := ReadList(buildTitledList(title), dollarOptions)
-			if err != nil {
-				t.Fatal(err)
-			}
-			knownissue.ExpectFailure(t, list.Validate())
-		})
+func TestUnitOfAnyPowerOfTenIsRefused(t *testing.T) {
+	for _, title := range []string{"Unit: 10 USD", "Unit: $10", "Unit: 10.00 USD", "Unit: 0.01 USD", "Unit: 1000.00 USD each", "Tens of dollars"} {
+		requireResult(t, title, buildTitledList(title), dollarOptions, "row 1: the file names the currency")
 	}
+	for _, title := range []string{"Unit: 1 USD", "Unit: 1.00 USD", "Unit: 10", "Unit: 10 USD per person", "Unit: 100.00 USD each", "Tens of households"} {
+		requireResult(t, title, buildTitledList(title), dollarOptions, "total 50.00.")
+	}
+}
+
+func TestDescriptionOfACurrencyIsRefusedUnlessItIsNeutralOrOwn(t *testing.T) {
+	for _, title := range []string{
+		"All rows are in the same currency", "Paid in US currency", "Week 2: no change in the currency rate", "Paid in the US currency",
+		"Paid in the network currency", "Kenya currency: USD", "Kenya week 2: no currency conversion applies",
+	} {
+		requireResult(t, title, buildTitledList(title), dollarOptions, "total 50.00.")
+	}
+	for _, title := range []string{
+		"Kenyan currency", "Paid in Kenya's currency", "Paid in the South Sudanese currency", "Currency of Sierra Leone", "Monnaie du Tchad",
+		"Paid in Somaliland currency", "Paid in non-US currency", "Paid in another currency", "Paid in the same currency as the market",
+		"Paid in the currency of the host country", "All in one currency; paid in their own currency",
+		"Paid in LCY", "Paid in Kenyan currency (1 USD = 130)", "Paid in local currency (1 USD = 130)",
+	} {
+		requireResult(t, title, buildTitledList(title), dollarOptions, "row 1: the file names the currency")
+	}
+	requireResult(t, "own", buildTitledList("Paid in Kenyan currency"), buildOptions("KES"), "total ")
+	requireResult(t, "foreign", buildTitledList("Paid in US currency"), buildOptions("KES"), "row 1: the file names the currency")
 }

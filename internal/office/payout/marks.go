@@ -15,7 +15,11 @@ import (
 
 var (
 	legendSubject = regexp.MustCompile(`(?:^|\PL)(?:` + cancellationWords + `)(?:\PL|$)`)
+	legendStart   = regexp.MustCompile(`^(?:` + cancellationWords + `)(?:\PL|$)`)
 	legendColour  = regexp.MustCompile(`(?i)\b(?:colou?r|highlight|shad|red\b|yellow|gr[ae]y|green|blue|orange|pink|rouge|jaune|gris|roj[oa]|amarill)|أحمر`)
+	// fieldPrompt matches the end of a text that asks for a signature or a date in the cells after it.
+	fieldPrompt = regexp.MustCompile(`(?i)(?:\b(?:unless|if|until|without) (?:not |a |the )?(?:un)?(?:signed|signature|stamp(?:ed)?)[\pL ]*[.:]?|` +
+		`(?:^|[.;] )(?:signature|signed(?: by)?|(?:approved|checked|prepared) by|stamp|date) ?:?)\s*$`)
 )
 
 // rowColours holds the colours of a row's account and amount.
@@ -43,7 +47,7 @@ type markFinder struct {
 	legendRowsByFont map[sheet.Colour]int
 	// legendRowsBySample holds the rows that say so if the fill of one of their empty cells distinguishes a payment.
 	legendRowsBySample map[sheet.Colour]int
-	// lastSampleRow is the greatest row in legendRowsBySample, or 0.
+	// lastSampleRow is the greatest row in legendRowsBySample whose sample is no field to fill in, or 0.
 	lastSampleRow int
 }
 
@@ -63,18 +67,39 @@ func (f *markFinder) collectLegend(row sheet.Row, text string) {
 	if !legendSubject.MatchString(foldRemark(text)) {
 		return
 	}
-	isSampleLabel := len(row.EmptyFills) > 0 && cancellationHeader.MatchString(strings.Trim(foldRemark(text), " =:,"))
+	label := strings.Trim(foldRemark(text), " =:,")
+	isSampleLabel := len(row.EmptyFills) > 0 && (cancellationHeader.MatchString(label) ||
+		legendStart.MatchString(label) && row.EmptyFills[0].Column <= slices.IndexFunc(row.Cells, func(cell sheet.Cell) bool { return !isBlank(cell) }))
 	if isSampleLabel || legendColour.MatchString(text) || slices.ContainsFunc(row.Cells, func(cell sheet.Cell) bool { return cell.Colours.Fill != 0 }) {
 		f.legendRow = row.Number
 	}
 	for _, empty := range row.EmptyFills {
-		f.legendRowsBySample[empty.Fill], f.lastSampleRow = row.Number, max(f.lastSampleRow, row.Number)
+		f.legendRowsBySample[empty.Fill] = row.Number
+	}
+	if hasColourSample(row) {
+		f.lastSampleRow = max(f.lastSampleRow, row.Number)
 	}
 	for _, cell := range row.Cells {
 		if cell.Colours.Font != 0 {
 			f.legendRowsByFont[cell.Colours.Font] = row.Number
 		}
 	}
+}
+
+// hasColourSample reports whether row has an empty filled cell whose nearest text to the left is no fieldPrompt.
+func hasColourSample(row sheet.Row) bool {
+	column, isField := 0, false
+	for _, empty := range row.EmptyFills {
+		for ; column < min(empty.Column, len(row.Cells)); column++ {
+			if cell := row.Cells[column]; !isBlank(cell) {
+				isField = fieldPrompt.MatchString(cell.Value)
+			}
+		}
+		if !isField {
+			return true
+		}
+	}
+	return false
 }
 
 // collectColours takes the colours that row shows in column, which is not that of the account or the amount. A red is a
@@ -152,7 +177,7 @@ func (r *listReader) checkColours(payments []record) {
 	maps.DeleteFunc(r.marks.rowsByMark, func(_ colourMark, rows []int) bool { return len(rows) == r.marks.rowCount })
 	for mark := range r.marks.rowsByMark {
 		if mark.colours.Fill != 0 { // Its shade may differ from the sample's.
-			r.marks.legendRow = max(r.marks.legendRow, r.marks.lastSampleRow)
+			r.marks.legendRow = max(r.marks.legendRow, r.marks.lastSampleRow, r.marks.legendRowsBySample[mark.colours.Fill])
 		}
 	}
 	isMarked := make(map[int]bool)

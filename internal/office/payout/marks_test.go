@@ -199,6 +199,9 @@ func TestColourOfAnEmptyCellCountsWithALegend(t *testing.T) {
 		"sample in another shade": reviseWorkbook(t, buildColouredList(t, ".y..", "A", "A", "= cancelled by the office"), func(file *excelize.File) error {
 			return setCellFill(file, "B7", "FFFF99")
 		}),
+		"sample before a long label": reviseWorkbook(t, buildColouredList(t, ".y.y", "A", "C", ""), func(file *excelize.File) error {
+			return errors.Join(setCellFill(file, "A7", "FFFF99"), file.SetCellStr("Week 1", "B7", "cancelled by the office"))
+		}),
 		"empty sample in the title": reviseWorkbook(t, buildColouredList(t, "y...", "A", "A", ""), func(file *excelize.File) error {
 			return errors.Join(file.InsertRows("Week 1", 1, 1), setCellFill(file, "A1", "FFFF00"), file.SetCellStr("Week 1", "B1", "= Annule"))
 		}),
@@ -269,13 +272,18 @@ func TestSpellingOfARemarkDoesNotMatter(t *testing.T) {
 	requireResult(t, "negation", []byte(fillAccounts("account;amount;Cancelado\n$A;50;NÃO\n$B;50;nao")), testOptions, "total 100.00.")
 }
 
-// The names have blue bands, and the footer's yellow cell is a field to fill in.
-func TestKnownIssueFilledFieldInAFooterIsTakenForALegend(t *testing.T) {
-	banded := buildColouredList(t, ".b.b", "A", "A", "Void unless signed:")
-	requireResult(t, "no field", banded, testOptions, "total 20.00.")
-	list, err := ReadList(reviseWorkbook(t, banded, func(file *excelize.File) error { return setCellFill(file, "B7", "FFF2CC") }), testOptions)
-	if err != nil {
-		t.Fatal(err)
+// The names have blue bands, and a cell in the footer's row 7 is filled.
+func TestFilledFieldInAFooterIsNoLegend(t *testing.T) {
+	const accepted, refused, yellow, blue = "total 20.00.", "row 3: the row has a colour", "FFF2CC", "DDEBF7"
+	for _, test := range []struct{ textCell, text, filledCell, fill, expected string }{
+		{"A7", "Void unless signed:", "B7", yellow, accepted}, {"A7", "Void if unsigned", "C7", yellow, accepted},
+		{"A7", "Cancelled rows were deleted. Signature:", "B7", yellow, accepted}, {"A7", "Void without a stamp and a date", "B7", yellow, accepted},
+		{"A7", "Void unless signed:", "B7", blue, refused}, {"B7", "Void if unsigned", "A7", yellow, refused},
+		{"E7", "Void if unsigned", "D7", yellow, refused}, {"D7", "Void if unsigned", "F7", yellow, accepted},
+		{"A7", "Cancelled:", "B7", yellow, refused}, {"A7", "Cancelled for a missing signature:", "B7", yellow, refused},
+	} {
+		requireResult(t, fmt.Sprint(test), reviseWorkbook(t, buildColouredList(t, ".b.b", "A", "A", ""), func(file *excelize.File) error {
+			return errors.Join(file.SetCellStr("Week 1", test.textCell, test.text), setCellFill(file, test.filledCell, test.fill))
+		}), testOptions, test.expected)
 	}
-	knownissue.ExpectFailure(t, list.Validate())
 }

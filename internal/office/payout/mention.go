@@ -18,9 +18,7 @@ const (
 		`week|month|quarter|round|cycle|q[1-4]|20\d\d)\b`
 	// scaleWords make an amount a multiple or a fraction of the currency.
 	scaleWords = `cents?|centimes|centavos|céntimos|pence|fils|piast(?:er|re)s|kobo|paisa|paise|(?:minor|smallest) units?|` +
-		`hundreds|thousands?|millions?|lakhs?|milliers|millones|'?000'?s?|x ?10+|k`
-	// wordSeparator matches white space or a hyphen between two words.
-	wordSeparator = `(?:[\s\pZ]+|\p{Pd})`
+		`tens|hundreds|thousands?|millions?|lakhs?|milliers|millones|'?000'?s?|x ?10+|k`
 	// maxMentionTextSize bounds the text of one row that is searched for currencies.
 	maxMentionTextSize = 8192
 	// maxSurroundingTextSize bounds the text of all title and footer rows.
@@ -47,14 +45,10 @@ var (
 	phraseStart = regexp.MustCompile(`(?:^|[,;:]\s|\s[–-]\s)$`)
 	// unitField matches "Unit:", which can also introduce a department, and "in" before a power of ten.
 	unitField = regexp.MustCompile(`(?i)(?:^|\PL)(?:(?:units?|unité|unidade?)\s*[:=,][\s,]*(.*)|(?:in|en|em) (1(?:[,. ]?000)+ .*))`)
-	// powerOfTen matches a multiplier of 100 or more.
-	powerOfTen = regexp.MustCompile(`\b1(?:0?(?:, ?|[. ])?000|00+)+\b`)
-	// unnamedCurrency matches a reference to a currency by its country's relation to the reader. A word for currency alone
-	// is no evidence: "No currency conversion applies" is a clean title.
-	unnamedCurrency = regexp.MustCompile(`(?i)\b(?:local|national|domestic|foreign)` + wordSeparator + `curr(?:ency|encies)?\b|` +
-		`\bin` + wordSeparator + `(?:\pL+` + wordSeparator + `){1,2}currenc(?:y|ies)\b|` +
-		`\b(?:monnaie|devise|moneda|moeda)s?` + wordSeparator + `(?:(?:loc|na[tc]ion)a(?:le?s?|is)|[ée]trang[èe]res?|extranjeras?|estrangeiras?|du pays)\b|` +
-		`(?:местн|национальн|иностранн|місцев|національн|іноземн)\pL+` + wordSeparator + `валют\pL|عملة` + wordSeparator + `(?:ال)?(?:محلية|[أا]جنبية)`)
+	// powerOfTen matches a multiplier other than 1.
+	powerOfTen = regexp.MustCompile(`\b(?:1(?:0?(?:, ?|[. ])?000|0+)+(?:[.,]00)?|0[.,]0*1)\b`)
+	// plausibleRate matches a powerOfTen that can also be the amount of a row.
+	plausibleRate = regexp.MustCompile(`^100?(?:[.,]00)?$`)
 	// rateSuffix matches the text after an amount that is no unit, as in "100 USD per household".
 	rateSuffix = regexp.MustCompile(`(?i)^\s*(?:per|each)\b`)
 	// frenchMarch matches a date whose month also spells millions of ARS.
@@ -176,7 +170,7 @@ func findScale(text string, network amount.Currency) string {
 		label := findDeclaredLabel("currency: "+match[1]+match[2], network)
 		// A multiplier of 1000 or more is a scale, whatever follows it.
 		multiplier := powerOfTen.FindString(label)
-		isRate := multiplier == "100" && rateSuffix.MatchString(strings.TrimPrefix(match[1], label))
+		isRate := plausibleRate.MatchString(multiplier) && rateSuffix.MatchString(strings.TrimPrefix(match[1], label))
 		if unit := strings.Trim(powerOfTen.ReplaceAllString(label, ""), " ."); multiplier != "" && !isRate && (amount.IsSpelling(unit) || network.HasUnit(unit)) {
 			return label
 		}
