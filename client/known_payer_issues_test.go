@@ -52,13 +52,8 @@ func TestKnownIssueInterruptedLaterWeekOfAnotherKeyIsNotFinished(t *testing.T) {
 // Every second row is rejected, so a full transaction and its outcomes exceed a page.
 func TestKnownIssueTransactionWithScatteredRejectionsIsNotDisclosed(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-		lost, rows := n.connectPhone(0, lossless), buildList(200, 5)
-		for index := range rows {
-			if rows[index].Amount += uint64(index * 37 % 2000); index%2 == 1 {
-				rows[index].Recipient = AccountFromIndex(uint32(accountCount + index))
-			}
-		}
-		lost.payAndConfirm("week", rows...)
+		lost := n.connectPhone(0, lossless)
+		lost.payAndConfirm("week", buildScatteredList(200)...)
 		n.Require(lost.Close())
 		var violation error
 		phone := n.restoreFromPhrase(0).readHistory()
@@ -68,6 +63,25 @@ func TestKnownIssueTransactionWithScatteredRejectionsIsNotDisclosed(t *testing.T
 			}
 		}
 		knownissue.ExpectFailure(n.t, violation)
+	})
+}
+
+func TestKnownIssueEditedListMissesItsUndisclosedTransaction(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		order := Order{Key: "week", Outputs: buildScatteredList(200), HasRandomKey: true}
+		n.payUndisclosedPart(order)
+		phone := n.restoreFromPhrase(0)
+		order.Outputs[1].Amount++
+		_, err := phone.Pay(order)
+		n.Require(err)
+		phone.payAllHeld("week")
+		n.WaitUntil("the list is held or final", time.Hour, func() bool {
+			return phone.hasStatus("week", StatusHeld) || phone.hasStatus("week", StatusConfirmed)
+		})
+		if count := n.countCredits()[ledger.Output{Recipient: 10, Amount: 5}]; count != 1 {
+			err = fmt.Errorf("the first row is paid %d times, expected 1", count)
+		}
+		knownissue.ExpectFailure(n.t, err)
 	})
 }
 

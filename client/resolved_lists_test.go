@@ -242,3 +242,46 @@ func TestResolvedListVoidsTheUncheckedPartsOfAnotherCopy(t *testing.T) {
 		}
 	})
 }
+
+// buildScatteredList returns rows of which every second is rejected, so that a full transaction and its outcomes exceed a page.
+func buildScatteredList(rowCount int) []Output {
+	rows := buildList(rowCount, 5)
+	for index := range rows {
+		if rows[index].Amount += uint64(index * 37 % 2000); index%2 == 1 {
+			rows[index].Recipient = AccountFromIndex(uint32(accountCount + index))
+		}
+	}
+	return rows
+}
+
+// payUndisclosedPart pays only the first transaction of order, and makes the ledger drop its record.
+func (n *testNetwork) payUndisclosedPart(order Order) {
+	lost := n.connectPhone(0, lossless)
+	_, err := lost.Pay(order)
+	n.Require(err)
+	n.WaitUntil("the list has started", recoveryTimeout, func() bool { return len(n.ListExecuted(0)) > 0 })
+	n.Require(lost.Close())
+	n.executeCancels(0, 1, 2*ledger.OrderGeneration)
+}
+
+func TestPayAllFindsItsKeyInAnUndisclosedTransaction(t *testing.T) {
+	for _, hasRandomKey := range []bool{false, true} {
+		for key, expected := range map[string]Status{"week": StatusHeld, "next week": StatusConfirmed} {
+			t.Run(fmt.Sprint(key, ", HasRandomKey ", hasRandomKey), func(t *testing.T) {
+				runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+					order := Order{Key: "week", Outputs: buildScatteredList(200), HasRandomKey: hasRandomKey}
+					n.payUndisclosedPart(order)
+					phone := n.restoreFromPhrase(0)
+					order.Key = key
+					_, err := phone.Pay(order)
+					n.Require(err)
+					phone.payAllHeld(key)
+					phone.waitForStatus(key, expected, time.Hour)
+					if count := n.countCredits()[ledger.Output{Recipient: 10, Amount: 5}]; (count == 1) != (expected == StatusHeld) {
+						t.Errorf("the first row is paid %d times, expected once per key", count)
+					}
+				})
+			})
+		}
+	}
+}

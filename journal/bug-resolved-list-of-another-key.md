@@ -45,8 +45,7 @@ The third missed the start of many lists, and [was replaced](bug-correction-afte
 **Still open.** If earlier weeks paid the same accounts and no tag matches, no decision finishes an interrupted list (`TestKnownIssueInterruptedLaterWeekOfAnotherKeyIsNotFinished`). A history of one whole list and one full part is also
 that of a whole list and a finished shorter one, after which every row is due. The wallet gets the same input, and the right results differ. The user must supply the remaining rows.
 
-**Still open.** A transaction that exceeds a page together with its outcomes stays undisclosed (`TestKnownIssueTransactionWithScatteredRejectionsIsNotDisclosed`). The wallet cannot derive rows from their digest, so it holds.
-A fix needs a query that asks for the transaction without its outcomes. That changes the protocol, and was not attempted.
+**Still open.** A transaction that exceeds a page together with its outcomes [stays undisclosed](bug-undisclosed-first-part.md).
 
 **Cost.** A new week after a restore needs `pay-all`, as do a retry or correction of it while they are held. `resolve pay` waits for the whole history also without `--id`; a cancellation ends that wait, and holds the list again. A second row for an account that another copy has paid is held.
 

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
@@ -28,6 +29,9 @@ type ForeignEntry struct {
 	IsWithheld bool `json:"withheld,omitempty"`
 	// MaxHeight is at least the height of the entry's block, or 0 if it is unknown.
 	MaxHeight uint64 `json:"max_height,omitempty"`
+
+	// transactionID is not stored. Only a withheld entry needs it, and each session reads that again.
+	transactionID chain.Hash
 }
 
 // ForeignPart is a part of a ForeignEntry, or all rows of a transaction without tags.
@@ -162,7 +166,7 @@ func (b *Book) lowerKeyStart(index uint64, entry *ledger.SentEntry) {
 
 // addForeign records entry, unless it has no effect on any order.
 func (b *Book) addForeign(index uint64, entry *ledger.SentEntry) {
-	foreign := &ForeignEntry{Index: index, Sequence: entry.Sequence, MaxHeight: b.ProvenHeight}
+	foreign := &ForeignEntry{Index: index, Sequence: entry.Sequence, MaxHeight: b.ProvenHeight, transactionID: entry.ID}
 	if outcomes, verdict := entry.Match(entry.Transaction); verdict == ledger.VerdictSame {
 		contents, _ := entry.Transaction.Decode() // Match has decoded it.
 		isRefused := func(part ForeignPart) bool {

@@ -90,6 +90,37 @@ func (i orderIdentity) findPart(part ForeignPart) int {
 	return -1
 }
 
+// hasWithheldFirstPart reports whether a withheld entry is the first part of order. Signing is deterministic, so the Book
+// reproduces its ID if the other copy had the same rows and account key, and knew all but ledger.WindowSize earlier entries.
+func (b *Book) hasWithheldFirstPart(order *Order) bool {
+	laterParts := hashFingerprints(order.ListFingerprints()[1:])
+	isFirstPart := func(entry *ForeignEntry, check ledger.Check, knownCount uint64) bool {
+		contents := order.newContents(b.Number, entry.Sequence)
+		addPart(&contents, order, order.listParts()[0])
+		contents.Check, contents.KnownCount = check, uint8(knownCount)
+		var commitment []byte
+		if check == ledger.CheckListStart {
+			commitment = laterParts
+		}
+		signed, _ := b.signContents(&contents, commitment)
+		return signed.ComputeID() == entry.transactionID
+	}
+	for _, entry := range b.Foreign {
+		if !entry.IsWithheld {
+			continue
+		}
+		if isFirstPart(entry, ledger.CheckNone, 0) { // Version 0.3.0 signs a caller's key without a check.
+			return true
+		}
+		for unknownCount := range min(entry.Index, ledger.WindowSize) + 1 {
+			if isFirstPart(entry, order.getCheck(), entry.Index-unknownCount) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // hasForeignConflict reports whether an entry of Foreign has paid other rows under the key of order.
 func (b *Book) hasForeignConflict(order *Order) bool {
 	identity := b.buildIdentity(order)

@@ -103,7 +103,7 @@ func (b *Book) adoptForeignRows(order *Order) {
 		return
 	}
 	dismissOtherAmounts(order, paidCounts)
-	if (len(parts) > 0 || !order.FinalAt.IsZero()) && b.hasWithheldEntry() {
+	if b.hasWithheldEntry() && (len(parts) > 0 || !order.FinalAt.IsZero() || order.PaysAllAccounts && b.hasWithheldFirstPart(order)) {
 		b.changeRows(order, StatusQueued, StatusHeld) // The key is used, and that entry may be of it.
 	}
 }
