@@ -81,6 +81,8 @@ func (h *historyNetwork) waitForStatus(description string, members []*historyMem
 	h.t.Logf("%s: %.1f s", description, time.Since(start).Seconds())
 }
 
+func formatSegmentName(start uint64) string { return fmt.Sprintf("blocks-%020d.log", start) }
+
 func holdsShare(status node.Status) bool {
 	return status.Ready && status.History.SegmentCount > 0 && status.History.HeldCount == status.History.SegmentCount
 }
@@ -226,7 +228,7 @@ func (h *historyNetwork) startLoad(recipient string) (stop func() int) {
 
 func TestEndToEndHistorySurvivesLossesReplacementsAndDamage(t *testing.T) {
 	t.Parallel()
-	const firstSegment, firstShare = "blocks-00000000000000000000.log", "00000000000000000000.*"
+	const segmentLength, firstShare = 16, "00000000000000000000.*"
 	h := startHistoryNetwork(t, 8)
 	offline := h.createFundedWallet("offline", 1)
 	merchant := h.createFundedWallet("merchant", 2)
@@ -250,11 +252,16 @@ func TestEndToEndHistorySurvivesLossesReplacementsAndDamage(t *testing.T) {
 	earlyHeight := h.fetchStatus(h.members[0]).Height
 
 	t.Log("during the conversion, a validator is killed, a block log is damaged and a disk is wiped")
-	h.waitForStatus("first segment", h.members[1:3], func(status node.Status) bool { return status.Height >= 16 })
-	h.damageFiles(h.members[1].getDataPath(firstSegment))
+	// The payments can take so many blocks that the first segment is deleted, so the faults hit the one that is open now.
+	segmentStart := earlyHeight - earlyHeight%segmentLength
+	segmentName := formatSegmentName(segmentStart)
+	h.waitForStatus("complete segment", h.members[1:3], func(status node.Status) bool {
+		return status.Height >= segmentStart+segmentLength
+	})
+	h.damageFiles(h.members[1].getDataPath(segmentName))
 	h.members[2].process.Kill()
 	// Version 0.2.0 moved a segment to an archive and left a marker. The upgrade step links the segment back.
-	logged, archived := h.members[2].getDataPath(firstSegment), filepath.Join(t.TempDir(), firstSegment)
+	logged, archived := h.members[2].getDataPath(segmentName), filepath.Join(t.TempDir(), segmentName)
 	marker := strings.TrimSuffix(logged, ".log") + ".archived"
 	requireNoError(
 		t,
@@ -272,13 +279,16 @@ func TestEndToEndHistorySurvivesLossesReplacementsAndDamage(t *testing.T) {
 		)
 	}
 	wipeMember(h.members[3])
-	h.waitForStatus("early blocks deleted everywhere", h.members, func(status node.Status) bool {
-		return holdsShare(status) && status.History.SegmentCount-status.History.WholeCount > int(earlyHeight/16)
-	})
+	// The status counts a damaged or partly fetched segment as not whole while its file still exists.
 	for _, m := range h.members {
-		if _, err := os.Lstat(m.getDataPath(firstSegment)); !errors.Is(err, os.ErrNotExist) {
-			t.Fatalf("%s has the first segment whole; error %v", m.name, err)
-		}
+		h.waitForStatus("early blocks deleted", []*historyMember{m}, func(status node.Status) bool {
+			for start := uint64(0); start <= segmentStart; start += segmentLength {
+				if _, err := os.Lstat(m.getDataPath(formatSegmentName(start))); !errors.Is(err, os.ErrNotExist) {
+					return false
+				}
+			}
+			return holdsShare(status) && status.History.SegmentCount-status.History.WholeCount > int(earlyHeight/segmentLength)
+		})
 	}
 
 	t.Log("during the repair of a replaced validator, shares are damaged and another disk is wiped")
