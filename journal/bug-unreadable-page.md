@@ -6,10 +6,15 @@
 
 **Cause.** The kernel reads a page before it changes part of it. The tests' file system failed only the program's own reads.
 
-**Fix.** A state file is written in whole pages.
+**Fix.** A state file is written in whole pages. If a write or truncation of a block log segment fails with `EIO`, and a page that it changes in part is unreadable, that page is
+overwritten with zeros and the change is repeated. Its records are then corrupt like any others: the validator fetches them again, and signs nothing while its signing state is above its blocks.
 
-**Open.** The block log's last page is still changed in part, by the truncation at a start and by the next append. Overwriting it would destroy a record whose read error
-may pass, and which may be the only copy. Continuing in another file needs a new layout of segments. Neither was attempted. The validator holds no wrong
-state; it runs again with an empty `data/`.
+A record behind unreadable unindexed ones is found only by its index entry, so a crash could lose it after its append had returned. That entry now has its own fsync.
 
-**Tests.** `TestStateFileOverwritesAnUnreadablePage`, `TestKnownIssueUnreadableLastPageOfTheBlockLogPreventsAStart`.
+**Failed first.** Continuing at the next page destroys nothing, and passed the tests' file system. On ext4 under Linux 7.3, an extension by a truncation or a write also reads the old last
+page, and failed. The tests' file system now does the same.
+
+**Cost.** A read error that fails the kernel's read and the validator's, and would then have passed, destroys this validator's copy of the blocks in that page.
+
+**Tests.** `TestStateFileOverwritesAnUnreadablePage`, `TestBlockLogContinuesAfterAnUnreadableLastPage`, `TestOpenBlockLogAppendsToAnUnreadableLastPage`,
+`TestUnreadablePageAtTheEndOfTheIndexIsCleared`, `TestCrashAfterAnUnreadableLastPageLosesNoAppendedRecord`. The tester's script passes, and with enough free space for a backfill `storage verify` then finds no damage.

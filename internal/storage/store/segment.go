@@ -189,6 +189,8 @@ type segmentWriter struct {
 	file  vfs.File
 	start uint64
 	end   int64
+	// hasGap means that unreadable bytes precede end, so that only its index entry locates the next record.
+	hasGap bool
 }
 
 // openSegmentWriter opens or creates a segment, removes a torn tail and
@@ -202,7 +204,7 @@ func (l *BlockLog) openSegmentWriter(start uint64) (*segmentWriter, error) {
 	if err != nil {
 		return nil, err
 	}
-	writer := &segmentWriter{file: file, start: start}
+	writer := &segmentWriter{file: pageClearingFile{file}, start: start}
 	index, err := loadSegmentIndex(file, start)
 	if err == nil {
 		l.recordTruncation(index)
@@ -219,8 +221,9 @@ func (l *BlockLog) openSegmentWriter(start uint64) (*segmentWriter, error) {
 
 func (w *segmentWriter) recoverTail(index *segmentIndex) error {
 	w.end = index.end
-	if index.hasUnreadRecords { // They count as missing, but the read error may pass, so nothing of them is overwritten.
-		if w.end = max(w.end, index.fileSize); index.tableError != nil {
+	if index.hasUnreadRecords { // They count as missing, but the read error may pass, so they are not truncated.
+		w.end = max(w.end, index.fileSize)
+		if w.hasGap = w.end > index.end; index.tableError != nil {
 			return nil //nolint:nilerr // The unreadable index stays as it is.
 		}
 	}
@@ -259,7 +262,7 @@ func (w *segmentWriter) rewriteRange(offset, size int64) error {
 	return err
 }
 
-// appendRecords makes records durable with one fsync and then indexes them.
+// appendRecords makes records durable with one fsync and then indexes them. After a gap it also syncs the index.
 func (w *segmentWriter) appendRecords(records []Record) error {
 	entries := make([]indexEntry, len(records))
 	for position := range records {
@@ -277,6 +280,10 @@ func (w *segmentWriter) appendRecords(records []Record) error {
 		if err := w.writeIndexEntry(records[position].Height, entry); err != nil {
 			return err
 		}
+	}
+	if w.hasGap {
+		w.hasGap = false
+		return w.file.Sync()
 	}
 	return nil
 }
