@@ -3,6 +3,7 @@ package replica
 import (
 	"encoding/binary"
 
+	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/consensus/signer"
@@ -22,22 +23,28 @@ func (g *guard) abandonOtherChains(height uint64) {
 }
 
 func (g *guard) saveAbandonHeight(height uint64) {
-	g.abandonHeight = height
-	g.recordError(vfs.WriteFileAtomic(g.config.FS, abandonFileName, binary.AppendUvarint(nil, height)))
+	g.abandonHeight, g.earlierAbandonHeight = height, g.resumed.RestartHeight
+	content := binary.AppendUvarint(binary.AppendUvarint(nil, height), g.earlierAbandonHeight)
+	g.recordError(vfs.WriteFileAtomic(g.config.FS, abandonFileName, content))
 	g.updateResumedChain()
 }
 
 // loadAbandonHeight gives 0 for a missing or unreadable file, so that a block of another chain stops the validator.
 func (g *guard) loadAbandonHeight() {
 	data, _ := vfs.ReadFile(g.config.FS, abandonFileName)
-	g.abandonHeight, _ = binary.Uvarint(data)
+	reader := wire.NewReader(data)
+	g.abandonHeight, g.earlierAbandonHeight = reader.Uvarint(), reader.Uvarint()
 }
 
-// updateResumedChain finds the saved restart block that the approval of abandonHeight covers.
+// updateResumedChain finds the saved restart block that the approval of abandonHeight covers, or else that of
+// earlierAbandonHeight.
 func (g *guard) updateResumedChain() {
 	g.resumed, g.resumedEpoch = protocol.ResumedChain{}, 0
-	maxHeight := min(g.abandonHeight+signer.ApprovalSpan-1, g.proof.Header.Height)
-	if header, found := g.rosters.FindRestart(g.abandonHeight, maxHeight); found && g.abandonHeight > 0 {
+	header, found := g.rosters.FindRestart(g.abandonHeight, min(g.abandonHeight+signer.ApprovalSpan-1, g.proof.Header.Height))
+	if !found {
+		header, found = g.rosters.FindRestart(g.earlierAbandonHeight, min(g.earlierAbandonHeight, g.proof.Header.Height))
+	}
+	if found && g.abandonHeight > 0 {
 		g.resumed, g.resumedEpoch = protocol.ResumedChain{RestartHeight: header.Height, RestartBlock: header.Hash()}, header.RosterEpoch
 	}
 }
@@ -49,12 +56,14 @@ func (g *guard) recordResumedClaim(from chain.ValidatorID, claim protocol.Resume
 	}
 }
 
-// adoptResumedClaims stores a later restart of this chain than the operator's, if a third of the stake claims it.
+// adoptResumedClaims stores a later restart of this chain than g.resumed, if a third of the stake claims it. One below
+// the operator's approval counts only once that has expired.
 func (g *guard) adoptResumedClaims() {
 	stakes := make(map[protocol.ResumedChain]uint64)
+	hasExpired := g.proof.Header.Height >= g.abandonHeight+signer.ApprovalSpan-1
 	for id := range g.roster.Occupied().All() {
 		claim := g.peers.byID.Get(id).resumed
-		if claim.RestartHeight <= max(g.abandonHeight, g.resumed.RestartHeight) {
+		if claim.RestartHeight <= g.resumed.RestartHeight || claim.RestartHeight <= g.abandonHeight && !hasExpired {
 			continue
 		}
 		if stakes[claim] += g.roster.Members[id].Stake; g.roster.IncludesHonest(stakes[claim]) && g.hasRestartBlock(claim) {

@@ -9,6 +9,7 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/blocksync"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
+	"github.com/bilvana/mixledger/internal/consensus/signer"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
@@ -138,5 +139,43 @@ func TestLateMemberOfAnAbandonedChainStopsNoValidatorWithoutAnApproval(t *testin
 	n.requireNoError(approver.HandleMessage(n.now, late.id, protocol.Encode(reply)))
 	if state := approver.guard.signer.GetDiskState(); state != protocol.DiskTrusted {
 		t.Fatalf("after the reply to a probe from before the restart the disk is %v, expected trusted", state)
+	}
+}
+
+func TestExpiredApprovalKeepsTheResumedChain(t *testing.T) {
+	const blockCount = 30
+	n, node := startForkedNetwork(t, blockCount)
+	abandoned := n.nodes[2].fs.Clone()
+	n.resumeChainOf(node, n.nodes[:3]...)
+	expected := node.guard.resumed
+	n.runBlocks(2)
+	n.requireNoError(node.ApproveRestartAfterFork(n.now, node.getHeight()+1))
+	n.runBlocks(2 * signer.ApprovalSpan)
+	takeBackups(node)()
+	if actual := node.guard.resumed; actual != expected {
+		t.Errorf("the resumed chain is %+v, expected %+v", actual, expected)
+	}
+	n.runBlocks(2)
+	late := n.nodes[2]
+	late.stop()
+	late.fs = abandoned
+	n.requireNoError(n.findStopByLateMember(late, node, blockCount))
+}
+
+func TestExpiredApprovalDoesNotHideTheClaimOfAThird(t *testing.T) {
+	n := startNetwork(t, 4)
+	n.runBlocks(2)
+	n.approveRestart(n.nodes...)
+	n.requireResumed()
+	node := n.nodes[0]
+	n.requireNoError(node.ApproveRestartAfterFork(n.now, node.getHeight()+1))
+	n.runBlocks(2 * signer.ApprovalSpan)
+	header := listTransitions(node)[0].Proof.Header
+	claim := protocol.ResumedChain{RestartHeight: header.Height, RestartBlock: header.Hash()}
+	for _, from := range []chain.ValidatorID{1, 2} {
+		n.requireNoError(node.HandleMessage(n.now, from, protocol.Encode(&protocol.Status{Reply: true, Resumed: claim})))
+	}
+	if actual := node.guard.resumed; actual != claim {
+		t.Fatalf("the resumed chain is %+v, expected %+v", actual, claim)
 	}
 }

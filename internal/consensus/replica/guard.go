@@ -34,11 +34,13 @@ type guard struct {
 	// forkEvidence is verified, and savedForkEvidence is not yet. Either may be nil, or of another roster.
 	forkEvidence, savedForkEvidence *protocol.ForkEvidence
 	nextForkBroadcast               time.Time
-	// abandonHeight is the height of the latest approval of a restart after a fork, or 0. resumed names the block of that
-	// restart, and resumedEpoch the roster after it. Both are zero until that block is saved.
-	abandonHeight uint64
-	resumed       protocol.ResumedChain
-	resumedEpoch  uint32
+	// abandonHeight is the height of the latest approval of a restart after a fork, or 0. That approval may expire, so
+	// earlierAbandonHeight keeps the height of the previous such restart, or 0.
+	abandonHeight, earlierAbandonHeight uint64
+	// resumed names the saved block of the later of those restarts, and resumedEpoch the roster after it. Both are zero
+	// without such a block.
+	resumed      protocol.ResumedChain
+	resumedEpoch uint32
 
 	permission             permission // at the latest update
 	nextProbe, announcedAt time.Time
