@@ -17,7 +17,8 @@ import (
 
 // Releases up to 0.3.0 wrote no origin files, so only the times of their signing files show a restore. No tool can set a
 // change time. A copy either sets the modification time, which then differs from it, or leaves both at the time of
-// the copy, as it does the birth time of a new file.
+// the copy, as it does the birth time of a new file. Origin files that an abandoned upgrade has left show no restore either,
+// so replica.Config.HasRestoredFileTimes applies this check beside them.
 
 // maxVoteDelay and two block intervals bound the time from the start of a block's slot to the votes for it and the next one.
 const maxVoteDelay = 15 * time.Second

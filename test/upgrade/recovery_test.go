@@ -8,6 +8,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/bilvana/mixledger/internal/node"
 )
@@ -101,4 +102,20 @@ func TestEndToEndEarlierDirectoryGetsItsOriginFilesOnlyAtTheApproval(t *testing.
 	s.approveRestart("d")
 	_, err := os.Stat(s.getPath("d/keys/origin"))
 	s.requireNoError(err)
+}
+
+// The origin files are those that an approval leaves if its operator then restores a backup and runs the last release again.
+func TestEndToEndOriginFilesOfAnAbandonedUpgradeHideNoRestore(t *testing.T) {
+	t.Parallel()
+	last := releases[len(releases)-1]
+	s := newSite(t, last.getExecutable)
+	s.startNetwork(last.parameters)
+	s.waitForStatus("two blocks", func(status node.Status) bool { return status.Height >= 2 }, validatorNames...)
+	s.killProcesses(validatorNames...)
+	s.requireNoError(node.RecordOrigin(s.getPath("a")))
+	backupTime := time.Now().Add(-time.Minute)
+	s.requireNoError(os.Chtimes(s.getPath("a/data/signing.0"), backupTime, backupTime))
+	s.installRelease(getCurrentExecutable)
+	s.startProcesses("node %s", "a")
+	s.waitForStatus("the detection", func(status node.Status) bool { return status.Replica.DiskIsCopy }, "a")
 }

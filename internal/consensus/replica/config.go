@@ -62,6 +62,9 @@ type Config struct {
 	Network Network
 	// IsCopy means that the files of FS are known to be copies, as those of a restored backup are.
 	IsCopy bool
+	// HasRestoredFileTimes means that no votes of an earlier release explain the times of the signing files. It implies
+	// IsCopy if such a release may have written them last.
+	HasRestoredFileTimes bool
 	// MinSigningHeight is an earlier Status.SigningHeight of FS. A lower signing state counts as a copy.
 	MinSigningHeight uint64
 	// Seed selects peers and the nonce of the start-up probe. It must differ

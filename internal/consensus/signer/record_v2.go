@@ -1,6 +1,9 @@
 package signer
 
-import "github.com/bilvana/mixledger/internal/consensus/tendermint"
+import (
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/tendermint"
+)
 
 // formatWithoutKey is the signing state of format 1, which does not name its vote key.
 const formatWithoutKey = 1
@@ -21,3 +24,13 @@ func (s *Signer) selectFileFormat() byte {
 	}
 	return max(s.state.format, min(byte(s.tip.Roster.Format), fileFormat))
 }
+
+// MayBeOfEarlierRelease reports whether the record is of an ordinary round while the tip has an old format. This release
+// votes only in the restart rounds there.
+func (s *Signer) MayBeOfEarlierRelease() bool {
+	record := s.state.record
+	return s.tip.Roster.Format < chain.CurrentFormat && record.Height > 0 && !IsRestartRound(record.State.Round)
+}
+
+// MarkCopy sets Config.IsCopy. Call it before the first Update.
+func (s *Signer) MarkCopy() { s.config.IsCopy = true }
