@@ -19,6 +19,9 @@ quorums after a change of stake. **Cost:** a quorum of a past roster's keys, if 
 a restart that has ended a halt equals one that came before the evidence. Accepting it would let anybody halt a recovered network again. A validator that first meets a
 transition below its last block stops without evidence, since the two headers name different rosters.
 
+**Failed attempts.** I accepted evidence from before a restart, and then only evidence since the last restart with `--abandon-other-chain`. Both halted the other chain in that test. But with both, the operators' plain restart no longer ended a halt:
+`TestForkEvidenceHaltsTheOtherChainUntilARestart` and `TestForkBeforeARosterChangeHaltsTheOtherChainUntilARestart` failed with every validator abstaining. Two headers that name different rosters need another kind of evidence, and so a new message; that was not attempted.
+
 **Cost.** A fork halts the chain until a restart, even if the operators keep the chain that ran.
 
 **Tests.** `TestForkEvidenceHaltsTheOtherChainUntilARestart`, `TestFalseForkEvidenceHaltsNobody`.

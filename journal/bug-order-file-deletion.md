@@ -22,3 +22,4 @@ Filling the holes writes 384 MB at the first payout.
 **Cost.** The file stays on disk while the validator is stopped. A sector that has gone bad in it stops the validator once. Installing a peer's snapshot still deletes the previous file.
 
 **Tests.** `TestRestartReusesTheOrderFileAndIgnoresItsContents`, `TestRecordsAreWrittenOnlyOnceThatSavesMemory`, `TestScratchFileIsKeptOnlyWithoutAFailedWrite`.
+Without the check of `hasFailed` in `Close`, the last one fails: the file is left after the failed write.

@@ -15,6 +15,9 @@ as before. A stale disk and an unconfirmed copy make no such claim.
 still at most one block behind.
 
 **Open.** A later tester moved one validator during the halt, and then restarted two. A copy makes no claim before a quorum has replied, so the chain again needed the seventh.
-Letting it claim would weaken the check of restored backups, and was not attempted: `TestKnownIssueValidatorThatMovesDuringAHaltConfirmsNoDisk`.
+That is `TestKnownIssueValidatorThatMovesDuringAHaltConfirmsNoDisk`.
+
+**Failed attempt.** I let a copy claim the third, while it still replied as stale. That ended the halt, but a saved block was replaced in `TestCopiesDoNotPassOnAThirdThatHasStopped`, which passes without the change.
+There the copies are backups. They hand each other a third whose only signer of that block has stopped, by the same order of starts as in the move. So it stays open.
 
 **Tests.** `TestProcessRestartsDuringAHaltDoNotNeedEveryMember`, `TestRestoredDisksDoNotConfirmEachOtherBesideLessThanATrustedThird`.

@@ -76,6 +76,9 @@ network, which nobody can witness; a lock on it is in its holder's signing state
 vote of another chain, far above the tip, would otherwise keep its signer stale after the recovery from a fork. **Cost:** at most one fsync
 in 0.75 s. `TestPowerLossOnAllKeepsTheWitnessesOfAnOpenHeight`; the younger vote is `TestKnownIssuePowerLossOnAllErasesARecentWitness`.
 
+**Failed attempt.** With a delay of 0, a vote that was 500 ms old was kept, but those of 0 and 1 ms were still lost, and each new witness costs an fsync. No delay removes the case. Take a power loss just before the vote, and one after
+it is sent and before any peer has stored it. With the voter's disk returned to before the vote, all disks are equal in both, and the voter must be able to vote in the first.
+
 ## Backups from before the upgrade
 
 A language-model tester unpacked archives of 0.3.0, which have no origin files, approved the upgrade again and reverted a payment. Later testers did so with a plain

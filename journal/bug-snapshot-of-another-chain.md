@@ -21,6 +21,10 @@ holder has even that, the messages of both chains are equal, and waiting would s
 installed (`TestKnownIssueSnapshotOfAnotherChainIsInstalledIfNoHolderHasTheLastHeader`), after the old state is saved in a file that nothing
 removes (`TestStateIsPreservedUnlessAPeerConfirmsTheLastBlock`). A backfill next to the stored blocks still reports the fork.
 
+**Failed attempt.** I made the validator wait and ask again until a peer confirms its last block. `TestRandomDamageOfAllDisksResumesTheChain`, `TestSlowBlocksDoNotSuppressASinglePeersSnapshot` and
+`TestSnapshotOfAHeldCandidateKeepsTheBlock` then failed, none of which has a fork. A header names only its parent, so without the headers in between a snapshot shows nothing about the last block:
+any rule either installs it on both chains, or stalls on both.
+
 **Cost.** One round trip per installed snapshot, and up to two block reads per backfilled block.
 
 **Tests.** `TestValidatorKeepsItsChainWhenPeersServeAnother`, `TestBackfillDoesNotJoinTwoChains`, `TestTransitionBelowTheLastBlockIsAFork`.

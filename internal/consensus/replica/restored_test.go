@@ -388,6 +388,41 @@ func TestKnownIssueValidatorThatMovesDuringAHaltConfirmsNoDisk(t *testing.T) {
 	knownissue.ExpectFailure(t, violation)
 }
 
+// Only validator 6 saves block 3. Of its other signers, 4 stops for good after it has answered 0, whose votes it has missed,
+// and 0, 1 and 5 are restored. Validators 2 and 3 have received no vote of that height.
+func TestCopiesDoNotPassOnAThirdThatHasStopped(t *testing.T) {
+	n := startWithoutCollectors(t, 7)
+	n.runBlocks(2)
+	restores := []func(){takeBackups(n.nodes[0]), takeBackups(n.nodes[1]), takeBackups(n.nodes[5])}
+	n.filter = func(from, to chain.ValidatorID, message protocol.Message) bool {
+		switch message := message.(type) {
+		case *protocol.Vote:
+			return to == 6 || message.Vote.Type == chain.Prevote && to != 2 && to != 3 && (from != 0 || to != 4)
+		case *protocol.Status, *protocol.Certificate:
+			return false
+		}
+		return true
+	}
+	n.runUntil(2*slotLength, "block 3", func() bool { return n.nodes[6].getHeight() == 3 })
+	for _, index := range []int{0, 1, 5, 6} {
+		n.nodes[index].stop()
+		n.nodes[index].isCopy = true
+	}
+	n.filter = func(_, _ chain.ValidatorID, message protocol.Message) bool {
+		return message.GetKind() == protocol.KindProbe || message.GetKind() == protocol.KindProbeReply
+	}
+	n.requireNoError(n.findRevertedBlock(func() {
+		restores[0]()
+		n.runFor(slotLength)
+		n.nodes[4].stop()
+		n.deliveries, n.filter = nil, nil
+		for _, restore := range []func(){restores[1], restores[0], restores[2]} {
+			restore()
+			n.runFor(slotLength)
+		}
+	}))
+}
+
 // The last two blocks are only on validator 6, which is down. Validators 0 and 1 have missed them, and keep running.
 func TestRestoredDisksDoNotConfirmEachOtherBesideLessThanATrustedThird(t *testing.T) {
 	n := startNetwork(t, 7)
