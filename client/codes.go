@@ -151,12 +151,15 @@ func (n *Network) encodeReplyCode(prefix string, header certifiedHeader, knownEp
 // readReplyHeader reads and verifies the start of a reply code. known lists the roster changes that the reader has.
 func (n *Network) readReplyHeader(reader *wire.Reader, known []chain.Transition) (certifiedHeader, error) {
 	header := certifiedHeader{proof: chain.ReadBlockProof(reader)}
-	first := reader.Bounded(uint64(len(known)))
+	first := reader.Bounded(maxReceiptTransitions)
 	added := wire.ReadList(reader, maxReceiptTransitions, chain.ReadTransition)
-	header.transitions = slices.Concat(known[:first], added)
 	if err := reader.Err(); err != nil {
 		return certifiedHeader{}, fmt.Errorf("%w: %w", ErrInvalidCode, err)
 	}
+	if first > uint64(len(known)) { // The code answers that of a newer copy.
+		return certifiedHeader{}, fmt.Errorf("%w: the code omits %d roster changes, and the wallet has %d", ErrNotSynchronized, first, len(known))
+	}
+	header.transitions = slices.Concat(known[:first], added)
 	if err := n.verifyHeader(header); err != nil {
 		return certifiedHeader{}, fmt.Errorf("%w: %w", ErrInvalidProof, err)
 	}

@@ -1,10 +1,13 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
@@ -70,4 +73,30 @@ func TestReceiptOfAnotherCopysCodeSettlesNothingUnlessThePaymentIsCertain(t *tes
 			})
 		})
 	}
+}
+
+func TestBackupFromBeforeARosterChangeAcceptsAReceiptAfterABalanceCheck(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		buyer, seller := n.openOfflinePhone(0), n.connectPhone(1, lossless)
+		backup := buyer.copyStore()
+		n.Update(func() {
+			member := n.Chain.Directory.Roster.Members[2]
+			member.Stake++
+			n.Actions.Change = n.Chain.Approve(n.t, chain.RosterChange{Epoch: n.Chain.Directory.Roster.Epoch, Upsert: []chain.Member{member}})
+		})
+		time.Sleep(3 * slotLength)
+		buyer.acceptReceipt(seller.carry(buyer.signCode("tea", newOutput(1, 3), ""), StatusConfirmed, settleTimeout))
+		paid := seller.carry(buyer.signCode("bread", newOutput(1, 5), ""), StatusConfirmed, settleTimeout)
+
+		buyer.restore(backup).signCode("bread", newOutput(1, 5), "")
+		if _, err := buyer.AcceptReceiptCode(paid.ReceiptCode); !errors.Is(err, ErrNotSynchronized) {
+			n.t.Fatalf("the receipt gave %v, expected ErrNotSynchronized", err)
+		}
+		query, err := buyer.SignBalanceCode()
+		n.Require(err)
+		buyer.acceptReceipt(seller.carry(query, StatusConfirmed, settleTimeout))
+		buyer.acceptReceipt(paid)
+		buyer.waitForStatus("bread", StatusConfirmed, 0)
+		n.ExpectSpent(0, 8)
+	})
 }
