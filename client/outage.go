@@ -29,6 +29,9 @@ func (w *wallet) loadOnlineTime() {
 	} else if account.OnlineNetworkTime.IsZero() {
 		// Without a known lag, a clock that is merely slow cannot be told from one that stopped.
 		account.OnlineNetworkTime = account.OnlineAt.Add(account.ClockLag)
+		if account.OnlineNetworkTime.Before(account.ConnectedNetworkTime) { // A fast clock has been corrected.
+			account.OnlineNetworkTime = account.ConnectedNetworkTime
+		}
 	}
 	w.packets.connectedAt = time.Now()
 }
@@ -41,13 +44,13 @@ func (w *wallet) storeFirstSession() {
 	if w.failure != nil || !w.link.IsConnected() || w.hasCheckedClock.Swap(true) {
 		return
 	}
-	now := readWallClock(w.config)
-	if lag := clampTime(w.link.GetNetworkTime()).Sub(now); lag > w.account.ClockLag && lag-w.account.ClockLag > maxConnectTime {
-		w.account.ClockLag = lag
+	now, networkTime := readWallClock(w.config), clampTime(w.link.GetNetworkTime())
+	if networkTime.Sub(now.Add(w.account.ClockLag)).Abs() > maxConnectTime {
+		w.account.ClockLag = networkTime.Sub(now)
 		w.stageAccount()
 	}
 	if w.wasOpenedWithLink() { // Otherwise the first packet needs the previous value.
-		w.account.ConnectedAt = now
+		w.account.ConnectedAt, w.account.ConnectedNetworkTime = now, networkTime
 		w.stageAccount()
 	}
 	_ = w.commit() // Recorded in w.failure.
@@ -59,14 +62,14 @@ func (w *wallet) wasOpenedWithLink() bool {
 }
 
 // measureOutageAcrossOpen returns 0 unless the wallet was opened without a link and this is its first connected packet.
-func (w *wallet) measureOutageAcrossOpen() time.Duration {
+func (w *wallet) measureOutageAcrossOpen(networkTime time.Time) time.Duration {
 	if w.packets.hasConnected || w.wasOpenedWithLink() {
 		return 0
 	}
-	if w.account.ConnectedAt.IsZero() {
+	if w.account.ConnectedNetworkTime.IsZero() {
 		return maxSpread
 	}
-	return readWallClock(w.config).Sub(w.account.ConnectedAt).Abs()
+	return max(readWallClock(w.config).Sub(w.account.ConnectedAt).Abs(), networkTime.Sub(w.account.ConnectedNetworkTime))
 }
 
 // measureOutage returns the time since the last connected packet. A wall clock that has stepped back, as after an
@@ -117,14 +120,14 @@ func (w *wallet) takeScheduledGap() time.Duration {
 func (w *wallet) advanceOnlineTime(height uint64, gap time.Duration) {
 	book, now, interval := w.book, readWallClock(w.config), w.config.Network.genesis.Parameters.BlockInterval
 	networkTime := clampTime(w.link.GetNetworkTime())
-	outage := max(w.measureOutage(), w.measureOutageAcrossOpen(), time.Duration(w.countMissedBlocks(height))*interval,
+	outage := max(w.measureOutage(), w.measureOutageAcrossOpen(networkTime), time.Duration(w.countMissedBlocks(height))*interval,
 		w.measureMissedTime(networkTime))
 	if !w.packets.hasConnected {
 		w.stageAccount() // for ConnectedAt at the next Open
 	}
 	wasInOutage, spreadCount := outage > maxBriefOutage, min(outage, maxSpread)/interval
 	w.account.OnlineAt, w.account.OnlineHeight, w.account.OnlineNetworkTime = now, height, networkTime
-	w.account.ConnectedAt, w.account.ClockLag = now, max(0, networkTime.Sub(now))
+	w.account.ConnectedAt, w.account.ConnectedNetworkTime, w.account.ClockLag = now, networkTime, networkTime.Sub(now)
 	w.packets.connectedAt, w.packets.hasConnected = time.Now(), true
 	previousCount, elapsed := book.OnlineCount, w.account.OnlineRemainder+gap
 	book.OnlineCount, w.account.OnlineRemainder = previousCount+uint64(elapsed/interval), elapsed%interval
@@ -230,14 +233,37 @@ func (w *wallet) mayBeUnsent(order *orderbook.Order) bool {
 	})
 }
 
-// areOrdersDelayed reports whether the wallet keeps back its signed transactions. They join any order that is not
-// delayed, because that one shows the account anyway.
+// isDelayed reports whether order waits after an outage, or will when the present one ends.
+func (w *wallet) isDelayed(order *orderbook.Order) bool {
+	return order.LeavesAt > w.book.OnlineCount || w.isInOutage() && w.isDelayable(order)
+}
+
+// listDelayedSequences returns the unacknowledged transactions that wait. They join an unsent order that is not delayed,
+// because the ledger then shows the account anyway. An acknowledged one may have executed long ago.
+func (w *wallet) listDelayedSequences() (sequences []uint64) {
+	for _, order := range w.book.Orders {
+		if !w.mayBeUnsent(order) {
+			continue
+		}
+		if !w.isDelayed(order) {
+			return nil
+		}
+		for _, transaction := range w.book.ListTransactions(order) {
+			if slices.Contains(w.account.Unacknowledged, transaction.Sequence) {
+				sequences = append(sequences, transaction.Sequence)
+			}
+		}
+	}
+	return sequences
+}
+
+// areOrdersDelayed reports whether the wallet keeps back all its signed transactions.
 func (w *wallet) areOrdersDelayed() (hasDelayed bool) {
 	for _, order := range w.book.Orders {
 		if !order.IsSentByPhone() || order.Status == orderbook.StatusHeld {
 			continue
 		}
-		if order.LeavesAt <= w.book.OnlineCount && (!w.isInOutage() || !w.isDelayable(order)) {
+		if !w.isDelayed(order) {
 			return false
 		}
 		hasDelayed = true

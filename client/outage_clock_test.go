@@ -112,3 +112,48 @@ func TestSlowClockDoesNotDelayAPaymentThatWasQueuedInABriefOutage(t *testing.T) 
 		})
 	}
 }
+
+func TestStoppedClockDoesNotHideTheTimeBeforeAnOpenWithoutALink(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		const outage = 10 * time.Minute
+		phone := n.connectPhone(0, lossless)
+		time.Sleep(2 * slotLength)
+		n.Require(phone.Close())
+		time.Sleep(outage)
+		phone.config.WallClock = func() time.Time { return time.Now().Add(-outage) }
+		phone.startWithoutLink()
+		phone.pay("offline", newOutput(1, 1))
+		time.Sleep(maxConnectTime + slotLength)
+		n.Require(phone.checkSpread("offline"))
+	})
+}
+
+func TestFastClockDelaysAPaymentOnlyAfterALongOutage(t *testing.T) {
+	const clockLead, longOutage = time.Hour, 10 * time.Minute
+	for name, testCase := range map[string]struct{ leadAtEntry, stoppedTime time.Duration }{
+		"brief outage":             {clockLead, 0},
+		"corrected":                {0, 0},
+		"stopped in a long outage": {clockLead, longOutage},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+				phone := n.newPhone(0, lossless)
+				reopenWallet := func(isOffline bool, lead time.Duration) {
+					phone.config.Offline, phone.config.WallClock = isOffline, func() time.Time { return time.Now().Add(lead) }
+					phone.start()
+				}
+				reopenWallet(false, clockLead)
+				time.Sleep(4 * slotLength)
+				n.Require(phone.Close())
+				reopenWallet(true, testCase.leadAtEntry)
+				phone.pay("queued", newOutput(1, 5))
+				n.Require(phone.Close())
+				time.Sleep(testCase.stoppedTime)
+				reopenWallet(false, testCase.leadAtEntry-testCase.stoppedTime)
+				if isDelayed := phone.checkDelay("queued") == nil; isDelayed != (testCase.stoppedTime > 0) {
+					n.t.Errorf("the payment is delayed: %v, after the clock stopped for %v", isDelayed, testCase.stoppedTime)
+				}
+			})
+		})
+	}
+}

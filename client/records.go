@@ -56,7 +56,9 @@ type accountState struct {
 	OnlineNetworkTime time.Time `json:"online_network_time,omitzero"`
 	// ConnectedAt is the wall clock at the latest connected packet or prompt first session, or zero. Open never replaces it.
 	ConnectedAt time.Time `json:"connected_at,omitzero"`
-	// ClockLag is how far the wall clock was behind the entry's at the last connection.
+	// ConnectedNetworkTime is the entry's clock at ConnectedAt.
+	ConnectedNetworkTime time.Time `json:"connected_network_time,omitzero"`
+	// ClockLag is how far the wall clock was behind the entry's at the last connection. It is negative for a fast clock.
 	ClockLag time.Duration `json:"clock_lag_ns,omitempty"`
 	// Unacknowledged holds the sequence numbers of the open transactions that no entry has acknowledged since the link was last lost.
 	Unacknowledged []uint64 `json:"unacknowledged,omitempty"`

@@ -104,6 +104,7 @@ func (w *wallet) buildRequest() (request []byte) {
 		items = w.outbox.Fill(packet, getCapacity, outbox.Source{
 			HasUnsigned: func() bool { return !w.isInOutage() && w.book.HasUnsigned(packet) },
 			IsPaused:    w.areOrdersDelayed(),
+			DelayedIDs:  w.listDelayedSequences(),
 			SignItems:   func(freeBytes int) []outbox.Item { return w.book.SignQueued(packet, freeBytes) },
 		})
 	}

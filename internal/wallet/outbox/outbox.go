@@ -87,8 +87,14 @@ type Source struct {
 	HasUnsigned func() bool
 	// IsPaused keeps the items of OwnGroup out of the packet.
 	IsPaused bool
+	// DelayedIDs keeps only those items of OwnGroup out of it.
+	DelayedIDs []uint64
 	// SignItems returns new items of OwnGroup with at most freeBytes in total.
 	SignItems func(freeBytes int) []Item
+}
+
+func (s Source) isDelayed(e *entry) bool {
+	return e.Group == OwnGroup && (s.IsPaused || slices.Contains(s.DelayedIDs, e.ID))
 }
 
 func (o *Outbox) findEntry(group Group, id uint64) (index int, found bool) {
@@ -181,7 +187,7 @@ func (o *Outbox) listDue(packet uint64, source Source) (due []*entry) {
 		due = append(due, &entry{duePacket: o.unsignedSince, arrival: o.unsignedArrival})
 	}
 	for index := range o.entries {
-		if e := &o.entries[index]; e.duePacket <= packet && (e.Group != OwnGroup || !source.IsPaused) {
+		if e := &o.entries[index]; e.duePacket <= packet && !source.isDelayed(e) {
 			due = append(due, e)
 		}
 	}
@@ -250,7 +256,7 @@ func (o *Outbox) Fill(packet uint64, getCapacity func(Group) int, source Source)
 	// takeEntries selects the matching entries until one does not fit, and reports whether all did.
 	takeEntries := func(matches func(e *entry) bool) bool {
 		for _, e := range o.listGroup(group) {
-			if e.lastPacket == packet || !matches(e) {
+			if e.lastPacket == packet || source.isDelayed(e) || !matches(e) {
 				continue
 			}
 			if len(e.Data) > capacity {

@@ -1,0 +1,16 @@
+# A stopped clock still hid an outage in two cases
+
+**Found by** a language-model tester, with `Config.WallClock` on real validators.
+
+**How it showed.** The clock stood still for 200 s while the app was closed. 4 of 4 payments left at the reconnection if the app then started without signal, or if the clock was an hour fast and the payment
+had been entered in an offline session.
+
+**Cause.** The time since the last connection was measured by the wall clock alone. And only a slow clock's offset was stored, so a fast clock dated the offline payment in the future.
+
+**Fix.** The wallet stores the entry's clock at its last connection, and an offset of either sign.
+
+**Cost.** If a fast clock is corrected while the phone is offline, the outage of a payment that is then entered offline can count from the last connection.
+
+**Limit.** A fast clock that the wallet has never compared with an entry's can hide as much time as it is fast, if it also stops. Such a wallet has the same data after a brief outage with a right clock.
+
+**Tests.** `client.TestStoppedClockDoesNotHideTheTimeBeforeAnOpenWithoutALink`, `TestFastClockDelaysAPaymentOnlyAfterALongOutage`.
