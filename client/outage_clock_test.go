@@ -3,6 +3,8 @@ package client
 import (
 	"testing"
 	"time"
+
+	"github.com/bilvana/mixledger/internal/lab/knownissue"
 )
 
 func TestSlowClockIsKnownBeforeTheFirstPacket(t *testing.T) {
@@ -156,4 +158,17 @@ func TestFastClockDelaysAPaymentOnlyAfterALongOutage(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKnownIssueFastClockThatStopsHidesAnOutageBeforeTheFirstSession(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		const outage = 10 * time.Minute
+		phone := n.openOfflinePhone(0)
+		phone.config.WallClock = func() time.Time { return time.Now().Add(outage) }
+		phone.start().pay("queued", newOutput(1, 5))
+		n.Require(phone.Close())
+		time.Sleep(outage)
+		phone.config.Offline, phone.config.WallClock = false, time.Now
+		knownissue.ExpectFailure(n.t, phone.start().checkDelay("queued"))
+	})
 }

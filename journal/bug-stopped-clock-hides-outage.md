@@ -11,6 +11,7 @@ had been entered in an offline session.
 
 **Cost.** If a fast clock is corrected while the phone is offline, the outage of a payment that is then entered offline can count from the last connection.
 
-**Limit.** A fast clock that the wallet has never compared with an entry's can hide as much time as it is fast, if it also stops. Such a wallet has the same data after a brief outage with a right clock.
+**Open.** A fast clock that the wallet has never compared with an entry's can hide as much time as it is fast, if it also stops (`TestKnownIssueFastClockThatStopsHidesAnOutageBeforeTheFirstSession`).
+Its store and both clocks then equal those of a wallet with a right clock that was restarted at once. So no rule delays the one payment and sends the other, as is documented for a brief outage.
 
 **Tests.** `client.TestStoppedClockDoesNotHideTheTimeBeforeAnOpenWithoutALink`, `TestFastClockDelaysAPaymentOnlyAfterALongOutage`.
