@@ -8,7 +8,7 @@
 **Cause.** The origin files remained, 0.3.0 never replaces the marker, and its chain passed the marker's height. The [check of the file times](bug-restored-disks-fork.md#backups-from-before-the-upgrade) ran only without origin files.
 
 **Fix.** It also applies whenever the stored chain has an old format and the signing state is in an ordinary round. Only an earlier release votes there. The change can only mark a disk as a copy, which withholds trust.
-Both restores are now refused, and without the second restore the upgrade needs no flag.
+Both restores are now refused, and without the second restore the upgrade needs no flag. Another tester reached the same state by approvals that expired, and that script passes too.
 
 **Cost.** One block is read at each start. Such a directory counts as a copy after `chown` or `chmod`, as one without origin files does.
 

@@ -9,7 +9,7 @@ Each `bug-*.md` has the reasons. docs/performance.md has the alternating runs of
 - After `--abandon-other-chain`, a validator no longer stops at a block that names a roster which its chain lacks; it still stops at a conflicting later transition.
 - A validator that keeps crashing returns to the routes after each start. A layer without a healthy member keeps its degraded ones. Renaming a validator needs new keys.
 - While no exit is live, blocks wait for the degraded ones. A quorum of a past roster's keys, if they were not erased, can halt the chain until one restart.
-- A removed validator is safe to stop one block later. Each snapshot is hashed once more, and a `Status` has 32 B more. A directory of 0.3.0 counts as a copy after `cp`, `chown` or `chmod`, until its operator approves the upgrade.
+- A removed validator is safe to stop one block later. Each snapshot is hashed once more, and a `Status` has 32 B more. A directory of 0.3.0 counts as a copy after `cp`, `chown`, `chmod` or an overwrite of its key file, until its operator approves the upgrade.
 - Disk: two more fsyncs a block off the replica's goroutine, and on it one in 0.75 s while a height stays open after a vote (not measured).
 - An unreadable page that blocks a write to the block log is overwritten, also if its read error would have passed. Its blocks are fetched again.
 - Latency: a block's fsync now precedes the prevote, and no longer overlaps the collection of prevotes (not measured).

@@ -117,6 +117,13 @@ func InstallGenesis(directory, genesisPath, allocationPath string) error {
 	if err := errors.Join(replica.Initialize(data, genesis, key.PublicKey()), writeFile(directory, AllocationFile, allocationData)); err != nil {
 		return err
 	}
+	if hasStarted && lacksOriginFiles(directory) {
+		// An earlier release's init recorded nothing that tells its keys from their backup. The missing marker makes it a copy.
+		isCopy = true
+		if err := saveOriginRecord(directory, originRecord{HasMarker: true}); err != nil {
+			return err
+		}
+	}
 	// A copy that was taken before the installation has the marker too, so it remains a copy.
 	if !isCopy || !hasStarted {
 		if err := RecordOrigin(directory); err != nil {

@@ -309,3 +309,38 @@ func TestKnownIssueRestoreWithoutBirthTimesIsNotDetected(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, violation)
 }
+
+func TestKeysOfAnEarlierInitAreACopyOnceTheChainHasStarted(t *testing.T) {
+	for _, hasStarted := range []bool{false, true} {
+		directory, startTime := initTestDirectory(t), time.Now().Add(earlierGenesisDelay)
+		if hasStarted {
+			startTime = time.Now().Add(-time.Second)
+		}
+		requireFixtureStep(t, "imitate 0.3.0", errors.Join(writeFile(directory, "keys/unused", nil), os.Remove(filepath.Join(directory, originFile))))
+		if requireFixtureStep(t, "install", installGenesisOfTime(directory, startTime)); DetectCopy(directory) != hasStarted {
+			t.Errorf("with hasStarted %v, DetectCopy is %v", hasStarted, !hasStarted)
+		}
+		if requireFixtureStep(t, "record", RecordOrigin(directory)); DetectCopy(directory) {
+			t.Error("the confirmed directory counts as a copy")
+		}
+	}
+}
+
+// The second copy reads the keys before the last slot starts, as a slow copy of a running validator does.
+func TestRefreshedBackupOfAnEarlierReleaseIsACopy(t *testing.T) {
+	for _, delay := range []time.Duration{time.Second, -time.Minute} {
+		if !isCopyWithNewTimesDetected(t, delay, false) {
+			t.Errorf("a backup that is refreshed %v after the start of its last slot counts as the original", delay)
+		}
+	}
+}
+
+// As with `cp -ru`, only the changed files get new times. All of them equal an original's.
+func TestKnownIssueIncrementalBackupOfAnEarlierReleaseIsNotDetected(t *testing.T) {
+	directory := createEarlierDirectory(t)
+	var violation error
+	if delayFileTimes(t, "signing.", earlierGenesisDelay+time.Second, false); !DetectCopy(directory) {
+		violation = errors.New("the backup counts as the original")
+	}
+	knownissue.ExpectFailure(t, violation)
+}

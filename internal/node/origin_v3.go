@@ -42,7 +42,21 @@ func hasRestoredSigningFile(directory string) bool {
 			lateCount++
 		}
 	}
-	return lateCount == 2 // Each start rewrites the newer file, and only a vote rewrites the older one.
+	// Each start rewrites the newer file, and only a vote rewrites the older one.
+	return lateCount == 2 || hasOverwrittenKeyFile(directory, genesis.GetSlotStart(lastSlot))
+}
+
+// maxFileCreationTime bounds the time from the birth of a small file to its last write.
+const maxFileCreationTime = time.Minute
+
+// hasOverwrittenKeyFile reports whether identityFile was written after lastSlotStart or long after its birth. No validator
+// does that. A backup that is refreshed in place does, and its signing files then have the times of a vote.
+func hasOverwrittenKeyFile(directory string, lastSlotStart time.Time) bool {
+	path := filepath.Join(directory, KeysDirectory, identityFile)
+	identity, identityErr := readFileIdentity(path)
+	modifiedAt, _, err := readFileTimes(path)
+	return identityErr == nil && err == nil && (modifiedAt.After(lastSlotStart) ||
+		identity.BirthTime > 0 && modifiedAt.Sub(time.Unix(0, identity.BirthTime)) > maxFileCreationTime)
 }
 
 // readLastSlot returns the slot of the last stored block, or 0 if there is no readable one.
