@@ -61,3 +61,8 @@ a rule of the ledger rejects both or neither, and rejecting both is the attempt 
 **Not a wrong result: a fresh `--known-block` lets an equal issue execute.** The flag is the approvers' signed statement that they know the instructions up to that block, and it is the documented way to issue
 an equal amount again offline. The earlier issue had executed before the signatures, so this is not the case of two open issues, of which still only one executes. Online approvers can sign the same after a note.
 The former known issue was a block that did not exist yet, and so acknowledged an issue that executed after the signatures. The checksum refuses that.
+
+## A removal of 0.3.0 was not submitted
+
+**Found by** a language-model tester. An offline correction of 0.3.0 that only removed a row was refused for a `--repeats` that nobody had typed, so the row stayed payable. That version copies the name from `--replaces`.
+A correction that adds or changes no row repeats none, and now needs no known height: `TestOfflineCorrectionOfVersion3NeedsNoKnownHeightToRemoveARow`.

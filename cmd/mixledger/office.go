@@ -146,20 +146,25 @@ type officeClosePayoutCommand struct {
 
 func (c *officeClosePayoutCommand) Run(ctx context.Context) error {
 	return c.proposeAction(ctx, false, func() (office.Action, error) {
-		return office.Action{Kind: ledger.KindClosePayout, PayoutName: c.Name}, nil
+		name, err := c.session.ResolveName(ctx, c.Name)
+		return office.Action{Kind: ledger.KindClosePayout, PayoutName: name}, err
 	})
 }
 
 type officeReversePayoutCommand struct {
 	Name    string           `arg:"" help:"Payout name."`
 	Account accountArgument  `arg:"" help:"The account that was paid."`
-	To      *accountArgument `placeholder:"ACCOUNT" help:"The account that gets the money; default: the one that funded the row."`
+	To      *accountArgument `placeholder:"ACCOUNT" help:"The account that gets the money; default: the one that funded the row. A payout from version 0.3.0 or earlier may need it."`
 	proposalFlags
 }
 
 func (c *officeReversePayoutCommand) Run(ctx context.Context) error {
 	return c.proposeAction(ctx, true, func() (office.Action, error) {
-		return c.session.PrepareReversal(ctx, c.Name, uint32(c.Account), (*uint32)(c.To))
+		name, err := c.session.ResolveName(ctx, c.Name)
+		if err != nil {
+			return office.Action{}, err
+		}
+		return c.session.PrepareReversal(ctx, name, uint32(c.Account), (*uint32)(c.To))
 	})
 }
 

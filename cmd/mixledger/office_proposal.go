@@ -21,6 +21,9 @@ const optionalConnectTimeout = 15 * time.Second
 // defaultValidity is the default of --valid-for.
 const defaultValidity = 7 * 24 * time.Hour
 
+// defaultValidityTolerance is how far the approvers' clocks may differ if the second passes no --valid-for. It covers a wrong time zone.
+const defaultValidityTolerance = 24 * time.Hour
+
 // optionalAPIFlags belong to a command that also works offline.
 type optionalAPIFlags struct {
 	roleFlags
@@ -139,7 +142,7 @@ func (f *approvalFlags) approveProposal(ctx context.Context, proposal *office.Pr
 
 type expiryFlag struct {
 	ValidFor   *time.Duration `placeholder:"168h" help:"Time after which the proposal can no longer execute; a week by default, and at most a year."`
-	KnownBlock string         `placeholder:"HEIGHT-CHECKSUM" help:"For a new proposal without --api: the latest block whose instructions you know, as office submit or payout run printed it."`
+	KnownBlock string         `placeholder:"HEIGHT-CHECKSUM" help:"Without --api: the latest block whose instructions you know, as office submit or payout run printed it."`
 }
 
 func (f *expiryFlag) newProposal(role *optionalAPIFlags, action office.Action) (*office.Proposal, error) {
@@ -170,16 +173,20 @@ func (f *expiryFlag) checkLimits(role *optionalAPIFlags, proposal *office.Propos
 	if err != nil {
 		return err
 	}
-	if knownHeight != 0 && knownHeight != proposal.KnownHeight {
-		return fmt.Errorf("--known-block is %d, but the first approver signed block %d; omit it, or make a new proposal", knownHeight, proposal.KnownHeight)
-	}
-	if f.ValidFor == nil {
+	switch isOffline := role.session == nil && len(proposal.RoleProof) == 0; {
+	case knownHeight == 0 && proposal.KnownHeight != 0 && isOffline:
+		return fmt.Errorf("the first approver passed the --known-block of block %d; pass it too if you know all instructions up to that block, or pass --api", proposal.KnownHeight)
+	case knownHeight != 0 && knownHeight != proposal.KnownHeight:
+		return fmt.Errorf("--known-block is %d, but the first approver signed block %d; pass it only if and as they did, or make a new proposal", knownHeight, proposal.KnownHeight)
+	case f.ValidFor == nil && proposal.ExpirySlot == 0: // Version 0.1.0 has no --valid-for.
 		return nil
 	}
 	// The first approver counted from the latest block if online, and otherwise from a clock.
-	lastSlot := max(role.genesis.GetSlot(role.now.Add(*f.ValidFor)), role.genesis.GetSlot(time.Now().Add(*f.ValidFor)))
+	validity := *cmp.Or(f.ValidFor, new(defaultValidity+defaultValidityTolerance))
+	lastSlot := max(role.genesis.GetSlot(role.now.Add(validity)), role.genesis.GetSlot(time.Now().Add(validity)))
 	if proposal.ExpirySlot == 0 || proposal.ExpirySlot > lastSlot+1 {
-		return fmt.Errorf("--valid-for is %v, but the first approver signed a later expiry; omit it, or make a new proposal", *f.ValidFor)
+		return fmt.Errorf("--valid-for is %v, but the first approver signed a later expiry; check both clocks, and pass a longer --valid-for or make a new proposal. The proposal holds:\n%s",
+			*cmp.Or(f.ValidFor, new(defaultValidity)), proposal.Describe(role.genesis))
 	}
 	return nil
 }

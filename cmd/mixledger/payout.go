@@ -87,14 +87,28 @@ func (c *payoutApproveCommand) Run(ctx context.Context) error {
 		for _, payer := range c.Payer {
 			payers = append(payers, uint32(payer))
 		}
-		action := office.NewPayoutAction(c.Name, payers, list)
-		if err := c.readReplaced(&action); err != nil {
+		earlier, err := c.readReplaced()
+		if err != nil {
 			return err
 		}
 		proposal, err := office.ReadProposal(c.genesis, c.Proposal)
-		if errors.Is(err, fs.ErrNotExist) {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		name, err := c.session.ResolveName(ctx, c.Name, earlier, proposal)
+		if err != nil {
+			return err
+		}
+		action := office.NewPayoutAction(name, payers, list)
+		if earlier != nil {
+			if !earlier.IsPayoutApproval() || payout.DeriveID(earlier.PayoutName) != payout.DeriveID(name) {
+				return fmt.Errorf("%s is not an approval of the payout %q", c.Replaces, c.Name)
+			}
+			action.SetReplaced(earlier)
+		}
+		if proposal == nil {
 			proposal, err = c.createProposal(ctx, action)
-		} else if err == nil {
+		} else {
 			err = c.compareProposal(ctx, proposal, action)
 		}
 		if err != nil {
@@ -129,13 +143,21 @@ func (c *payoutApproveCommand) compareProposal(ctx context.Context, proposal *of
 			return err
 		}
 	}
+	isCorrection := c.Correct || action.Replaces != nil
+	if !isCorrection && c.session != nil && proposal.Replaces != nil { // Online, a correction of unpaid rows needs no flag.
+		prepared := action
+		if err := c.session.PrepareCorrection(ctx, &prepared, false); err != nil {
+			return err
+		}
+		isCorrection = prepared.Replaces != nil
+	}
 	switch replaced := proposal.Replaces; {
 	case proposal.Kind != ledger.KindFundPayout:
 		action.Account = proposal.Account // Earlier kinds have no source.
 	case replaced != nil && action.Replaces == nil:
 		action.Account = *cmp.Or(replaced.Source, &action.Account)
 	}
-	hasOtherBase := action.Replaces != nil && !action.Replaces.Equal(proposal.Replaces) || c.Correct && proposal.Replaces == nil
+	hasOtherBase := action.Replaces != nil && !action.Replaces.Equal(proposal.Replaces) || isCorrection != (proposal.Replaces != nil)
 	if hasOtherBase || !proposal.Equal(c.applyFlags(action)) {
 		return fmt.Errorf("your name, payers or rows, funding account (--from, or the first --payer), --repeats, --correct or --replaces "+
 			"differ from those in %s, which holds:\n%s", c.Proposal, proposal.Describe(c.genesis))
@@ -143,23 +165,12 @@ func (c *payoutApproveCommand) compareProposal(ctx context.Context, proposal *of
 	return c.checkLimits(&c.optionalAPIFlags, proposal)
 }
 
-// readReplaced applies --replaces to action.
-func (c *payoutApproveCommand) readReplaced(action *office.Action) error {
+// readReplaced returns the proposal of --replaces, or nil without that flag.
+func (c *payoutApproveCommand) readReplaced() (*office.Proposal, error) {
 	if c.Replaces == "" {
-		return nil
+		return nil, nil
 	}
-	earlier, err := office.ReadProposal(c.genesis, c.Replaces)
-	if err != nil {
-		return err
-	}
-	if !earlier.IsPayoutApproval() || payout.DeriveID(earlier.PayoutName) != payout.DeriveID(c.Name) {
-		return fmt.Errorf("%s is not an approval of the payout %q", c.Replaces, c.Name)
-	}
-	action.Replaces = &office.ReplacedApproval{Payers: earlier.Payers, Outputs: earlier.Outputs, Salt: earlier.Salt}
-	if earlier.Kind == ledger.KindFundPayout {
-		action.Account, action.Replaces.Source = earlier.Account, &earlier.Account
-	}
-	return nil
+	return office.ReadProposal(c.genesis, c.Replaces)
 }
 
 type payoutDiffCommand struct {
@@ -225,7 +236,7 @@ func (c *payoutRunCommand) Run(ctx context.Context) error {
 	}
 	var report payout.Report
 	err := c.useOffice(ctx, &c.roleFlags, func(session *office.Office) (err error) {
-		run := office.PayoutRun{Name: c.Name, PayerKey: c.key, RowsPerBlock: c.RowsPerBlock}
+		run := office.PayoutRun{PayerKey: c.key, RowsPerBlock: c.RowsPerBlock}
 		if c.PayerKey != "" {
 			if run.PayerKey, err = readRoleKey(ctx, c.PayerKey); err != nil {
 				return err
@@ -239,12 +250,15 @@ func (c *payoutRunCommand) Run(ctx context.Context) error {
 				return err
 			}
 		}
+		if run.Name, err = session.ResolveName(ctx, c.Name, run.Proposal); err != nil {
+			return err
+		}
 		report = payout.Report{Currency: c.currency, Rows: run.List.Rows}
 		report.Outcomes, err = session.RunPayout(ctx, run)
 		if err != nil {
 			return err
 		}
-		totals, err := session.CheckComplete(ctx, c.Name)
+		totals, err := session.CheckComplete(ctx, run.Name)
 		fmt.Fprintln(os.Stderr, totals)
 		printKnownBlock(session)
 		return err
@@ -277,7 +291,11 @@ func (c *payoutReportCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		outcomes, record, err := session.ReportPayout(ctx, c.Name, list)
+		name, err := session.ResolveName(ctx, c.Name)
+		if err != nil {
+			return err
+		}
+		outcomes, record, err := session.ReportPayout(ctx, name, list)
 		if outcomes == nil {
 			return err
 		}

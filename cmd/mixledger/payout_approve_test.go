@@ -39,11 +39,16 @@ func TestSecondApproverIsRefusedIfTheirCommandDiffers(t *testing.T) {
 		{swappedPayers + correction + " --from 100105", swappedPayers, "100008 gets back"},
 		{payers, payers + " --valid-for 1h", "later expiry"},
 		{payers + " --valid-for 1h", payers + " --valid-for 1h", ""},
-		{payers + " --valid-for 999h", payers, ""},
+		{payers + " --valid-for 999h", payers, "later expiry"},
 		{payers + correction + knownBlock + " --repeats other", payers, "--repeats"},
 		{payers + correction, payers + " --replaces 4.proposal", ""},
 		{payers + correction + " --from 100008", payers + " --from 100008 --replaces 2.proposal", "--replaces"},
 		{payers, payers + knownBlock, "signed block 0"},
+		{payers + " --valid-for 999h", payers + " --valid-for 999h", ""},
+		{payers + " --valid-for 182h", payers, ""}, // as if the first approver's clock were 14 hours ahead
+		{payers + correction, payers, "--replaces"},
+		{payers + knownBlock, payers, "--known-block"},
+		{payers + knownBlock, payers + knownBlock, ""},
 	} {
 		const command = "payout approve week.csv --name week --genesis genesis.json --yes --proposal %d.proposal --key %d.key %s"
 		if err := runCommandLine(t, fmt.Sprintf(command, index, 1, step.firstFlags)); err != nil {
@@ -86,6 +91,20 @@ func TestSecondOnlineApproverMayRepeatTheFirstOnesReplacesFlag(t *testing.T) {
 		action.Replaces = &office.ReplacedApproval{Payers: action.Payers, Outputs: rows[:1]}
 		if command.compareProposal(t.Context(), proposal, action) == nil {
 			t.Error("--replaces with another unpaid row is accepted")
+		}
+		command.Correct, action.Replaces = false, nil
+		if err := command.compareProposal(t.Context(), proposal, action); !strings.Contains(fmt.Sprint(err), "pass --correct") {
+			t.Errorf("a correction of paid rows without --correct gave the error %v, expected a refusal", err)
+		}
+		action.Outputs = action.Outputs[1:]
+		action.PayoutName = "unpaid week"
+		execute(ledger.UnsignedTransaction{Kind: ledger.KindApprovePayout, Payout: payout.DeriveID(action.PayoutName), Payers: []uint32{0}, Outputs: []ledger.Output{{Recipient: 2, Amount: 9}}},
+			apitest.DeriveKey("approver-1"), apitest.DeriveKey("approver-2"))
+		if proposal, err = command.createProposal(t.Context(), action); err != nil || proposal.Replaces == nil {
+			t.Fatalf("the proposal is %+v with the error %v, expected a correction", proposal, err)
+		}
+		if err := command.compareProposal(t.Context(), proposal, action); err != nil {
+			t.Errorf("a correction of unpaid rows without --correct is refused: %v", err)
 		}
 	})
 }
@@ -145,8 +164,8 @@ func TestOfflineRepeatsAreSignedOnlyWithAKnownBlock(t *testing.T) {
 			t.Errorf("%q gave the error %v, expected a refusal", command, err)
 		}
 	}
-	if err := errors.Join(runCommandLine(t, approve+" --key 1.key --proposal next.proposal --known-block "+office.FormatKnownBlock(genesis, 7)),
-		runCommandLine(t, approve+" --key 2.key --proposal next.proposal")); err != nil {
+	informed := approve + " --proposal next.proposal --known-block " + office.FormatKnownBlock(genesis, 7)
+	if err := errors.Join(runCommandLine(t, informed+" --key 1.key"), runCommandLine(t, informed+" --key 2.key")); err != nil {
 		t.Fatal(err)
 	}
 }

@@ -47,6 +47,26 @@ func (r *ReplacedApproval) Equal(other *ReplacedApproval) bool {
 	return r.computeDigest() == other.computeDigest() && (r == nil || r.Source == nil || other.Source == nil || *r.Source == *other.Source)
 }
 
+// unknownFundingNote marks a correction whose Replaces.Source comes from a proposal that mayBeUnfunded. Notes are signed.
+const unknownFundingNote = "the replaced proposal does not show whether the payout began before version 0.3.0"
+
+// mayBeUnfunded reports whether the action corrects a payout that is not known to hold its own money.
+func (a Action) mayBeUnfunded() bool {
+	return a.Replaces != nil && (a.Replaces.Source == nil || slices.Contains(a.Notes, unknownFundingNote))
+}
+
+// SetReplaced makes the action a correction of the approval in earlier, with the same source.
+func (a *Action) SetReplaced(earlier *Proposal) {
+	a.Replaces = &ReplacedApproval{Payers: earlier.Payers, Outputs: earlier.Outputs, Salt: earlier.Salt}
+	if earlier.Kind != ledger.KindFundPayout {
+		return
+	}
+	a.Account, a.Replaces.Source = earlier.Account, new(earlier.Account)
+	if earlier.mayBeUnfunded() {
+		a.Notes = append(slices.Clip(a.Notes), unknownFundingNote)
+	}
+}
+
 // RowChange is a difference between two approvals. An amount of 0 means that the row is absent.
 type RowChange struct {
 	Recipient     uint32
@@ -112,6 +132,7 @@ func (o *Office) PrepareCorrection(ctx context.Context, action *Action, isCorrec
 	}
 	action.Replaces = &ReplacedApproval{Payers: record.Payers, Outputs: record.ListApproved()}
 	action.KnownHeight = record.Block.Height
+	action.Notes = slices.DeleteFunc(slices.Clone(action.Notes), func(note string) bool { return note == unknownFundingNote })
 	if record.IsFunded() {
 		action.Account, action.Replaces.Source = record.Source, new(record.Source)
 	}
@@ -190,7 +211,7 @@ func (o *Office) verifyCorrection(ctx context.Context, action Action, result *Re
 }
 
 // PrepareReversal returns the action that takes back what the named payout paid to recipient. The money goes to
-// refundAccount, or if that is nil to the account that funded the row, unless a revoked payer holds it.
+// refundAccount, or if that is nil to the account that funded the row, unless that is unknown or a revoked payer holds it.
 func (o *Office) PrepareReversal(ctx context.Context, name string, recipient uint32, refundAccount *uint32) (action Action, err error) {
 	err = o.confirmRefusal(ctx, func() (err error) {
 		if action, err = o.buildReversal(ctx, name, recipient, refundAccount); err != nil {
@@ -221,12 +242,13 @@ func (o *Office) buildReversal(ctx context.Context, name string, recipient uint3
 		return Action{}, fmt.Errorf("the row of account %s is already reversed in %v", ledger.FormatAccount(recipient), record.Block)
 	case !row.Paid:
 		return Action{}, fmt.Errorf("the payout %q has not paid account %s as of %v", name, ledger.FormatAccount(recipient), record.Block)
-	case record.IsFunded():
-		refundAccount = cmp.Or(refundAccount, new(record.GetRowSource(recipient)))
-	case refundAccount == nil && len(record.Payers) > 1:
-		return Action{}, fmt.Errorf("the payout has %d payers; name the account that gets the money with --to", len(record.Payers))
 	}
-	refund := ledger.Output{Recipient: *cmp.Or(refundAccount, &record.Payers[0]), Amount: row.Amount}
+	funder, isKnown := record.FindRowFunder(recipient)
+	if refundAccount == nil && !isKnown {
+		return Action{}, fmt.Errorf("the payout %q began under version 0.3.0 or earlier, so the ledger does not record which account funded this row; "+
+			"name the account that gets the money with --to (mixledger export account shows what an account has paid)", name)
+	}
+	refund := ledger.Output{Recipient: *cmp.Or(refundAccount, &funder), Amount: row.Amount}
 	return Action{Kind: ledger.KindReversePayout, PayoutName: name, Account: recipient, Outputs: []ledger.Output{refund}}, nil
 }
 

@@ -434,3 +434,83 @@ func TestNoteOnDeletedRowsHasThePayoutsPaidCount(t *testing.T) {
 		}
 	}
 }
+
+func TestReversalNeedsARefundAccountOnceAnUnfundedPayoutHadAnotherPayer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := apitest.Start(t, 5)
+		office, old := connectOffice(network, "approver-1"), NewPayoutAction("week", []uint32{0}, buildList(2, 2))
+		old.Kind = ledger.KindRevisePayout
+		requireNoError(t, submitAction(t, office, old))
+		_, runError := office.RunPayout(t.Context(), PayoutRun{Name: "week", List: buildList(2, 1), PayerKey: apitest.DeriveKey(0), RowsPerBlock: 1})
+		_, err := office.PrepareReversal(t.Context(), "week", 2, nil)
+		correction := NewPayoutAction("week", []uint32{1}, buildList(2, 2))
+		requireNoError(t, errors.Join(runError, err, office.PrepareCorrection(t.Context(), &correction, true)))
+		requireNoError(t, submitAction(t, office, correction))
+		_, err = office.PrepareReversal(t.Context(), "week", 2, nil)
+		requireError(t, err, "--to")
+		reversal, err := office.PrepareReversal(t.Context(), "week", 2, new(uint32(0)))
+		requireNoError(t, errors.Join(err, submitAction(t, office, reversal)))
+		requireBalance(t, network, 0, 0)
+	})
+}
+
+func TestEveryOfflineCorrectionOfAnUnfundedPayoutStatesThatItsPayersPay(t *testing.T) {
+	genesis, _, _ := apitest.NewGenesis(5)
+	for _, kind := range []ledger.Kind{ledger.KindRevisePayout, ledger.KindFundPayout} {
+		action := NewPayoutAction("week", []uint32{0}, buildList(2, 1))
+		action.Kind = kind
+		for correctionCount := uint32(1); correctionCount <= 3; correctionCount++ {
+			earlier := approveAction(t, genesis, action)
+			action = NewPayoutAction("week", []uint32{0}, buildList(2, 1+correctionCount))
+			action.SetReplaced(earlier)
+			description := approveAction(t, genesis, action).Describe(genesis)
+			if strings.Contains(description, "own balances") != (kind == ledger.KindRevisePayout) {
+				t.Errorf("correction %d of a %v reads:\n%s", correctionCount, kind, description)
+			}
+		}
+	}
+}
+
+func TestPayoutOfFormat1WithAnArabicCommaIsFoundByItsName(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const name = "Week 2\u060c north"
+		network, id := apitest.Start(t, 5), ledger.DerivePayoutID("week 2\u060c north")
+		office, action := connectOffice(network, "approver-1"), NewPayoutAction(payout.FormatID(id), []uint32{0}, buildList(2, 2))
+		action.Kind = ledger.KindApprovePayout
+		stored, path := approveAction(t, network.Genesis, action), filepath.Join(t.TempDir(), "week.proposal")
+		stored.Format, stored.PayoutName = 1, name
+		requireNoError(t, stored.Write(path))
+		proposal, err := ReadProposal(network.Genesis, path)
+		requireNoError(t, err)
+		requireName := func(office *Office, proposal *Proposal, expected string) {
+			t.Helper()
+			if resolved, err := office.ResolveName(t.Context(), name, proposal); err != nil || resolved != expected {
+				t.Fatalf("ResolveName gave %q and the error %v, expected %q", resolved, err, expected)
+			}
+		}
+		requireName(office, nil, name)
+		requireName(nil, proposal, action.PayoutName)
+		_, err = office.SubmitProposal(t.Context(), proposal)
+		requireNoError(t, err)
+		requireName(office, nil, action.PayoutName)
+		requireNoError(t, submitAction(t, office, NewPayoutAction(name, []uint32{0}, buildList(4, 1))))
+		requireName(office, nil, name)
+	})
+}
+
+func TestRepeatsHintHasAnIDForANameThatAShellWouldChange(t *testing.T) {
+	for name, isQuoted := range map[string]bool{
+		"2027-w02": true, "الأسبوع 2، الشمال": true, "کمک\u200cهای هفته 2": false, "week $1": false, `the "north"`: false, "-w2": false, "w2!": false,
+	} {
+		id := payout.DeriveID(name)
+		expected := " --repeats " + payout.FormatID(id)
+		if isQuoted {
+			expected = ` --repeats "` + name + `"`
+		}
+		for _, hint := range []string{formatRepeatFlags(Action{Repeats: name}, nil), formatRepeatFlags(Action{}, []system.Repeat{{ID: id, Name: name, NeedsName: true}})} {
+			if hint != expected {
+				t.Errorf("the hint for %q is %q, expected %q", name, hint, expected)
+			}
+		}
+	}
+}

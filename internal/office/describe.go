@@ -102,7 +102,7 @@ func (p *Proposal) Describe(genesis *chain.Genesis) string {
 }
 
 func (d *description) addPayout(action Action) {
-	if action.Kind == ledger.KindFundPayout && action.Replaces != nil && action.Replaces.Source == nil {
+	if action.Kind == ledger.KindFundPayout && action.mayBeUnfunded() {
 		d.addLine("Funded by", "%s, unless the payout began before version 0.3.0: its payers then pay from their own balances", ledger.FormatAccount(action.Account))
 	} else if action.Kind == ledger.KindFundPayout {
 		d.addLine("Funded by", "%s", ledger.FormatAccount(action.Account))

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -42,6 +43,10 @@ func ParseKnownBlock(genesis *chain.Genesis, text string) (uint64, error) {
 // saw their approvals. The ledger would let such a name cover a first approval that executes after the signatures.
 func (p *Proposal) CheckRepeatsKnown() error {
 	if len(p.listRepeats()) == 0 || p.KnownHeight != 0 || len(p.RoleProof) != 0 {
+		return nil
+	}
+	// A correction that adds or changes no row repeats none. Version 0.3.0 copied Repeats into it from --replaces.
+	if p.Replaces != nil && !slices.ContainsFunc(p.ListRowChanges(), func(change RowChange) bool { return change.After != 0 }) {
 		return nil
 	}
 	return errors.New("an offline --repeats needs --known-block, or it could cover rows that the approvers have not seen; " +

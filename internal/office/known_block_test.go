@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 	"testing/synctest"
+
+	"github.com/bilvana/mixledger/internal/office/api/apitest"
 )
 
 func TestOfflineRepeatsOfVersion3AreNotSubmitted(t *testing.T) {
@@ -61,5 +63,29 @@ func TestRefusalOfAStaleKnownHeightNamesEveryNeededFlag(t *testing.T) {
 		next.KnownHeight = office.Client.GetVerifiedHeight()
 		issue.KnownHeight = next.KnownHeight
 		requireNoError(t, errors.Join(submitAction(t, office, next), submitAction(t, office, issue)))
+	})
+}
+
+func TestOfflineCorrectionOfVersion3NeedsNoKnownHeightToRemoveARow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := apitest.Start(t, 6)
+		office, first := connectOffice(network, "payer"), NewPayoutAction("first", []uint32{0}, buildList(2, 3))
+		second := NewPayoutAction("second", []uint32{0}, buildList(2, 2))
+		second.Repeats = first.PayoutName
+		replaced := approveAction(t, network.Genesis, second)
+		requireNoError(t, submitAction(t, office, first))
+		_, err := office.SubmitProposal(t.Context(), replaced)
+		requireNoError(t, err)
+		submitCorrection := func(rowCount uint32) error {
+			action := NewPayoutAction("second", []uint32{0}, buildList(2, rowCount))
+			action.Repeats, action.Replaces = second.Repeats, &ReplacedApproval{Payers: second.Payers, Outputs: second.Outputs, Salt: replaced.Salt}
+			proposal := approveAction(t, network.Genesis, action)
+			proposal.Format = 3
+			result, err := office.SubmitProposal(t.Context(), proposal)
+			return errors.Join(err, errors.Join(result.Rejections...))
+		}
+		requireError(t, submitCorrection(3), "needs --known-block")
+		requireNoError(t, submitCorrection(1))
+		requireBalance(t, network, 0, -4*rowAmount)
 	})
 }

@@ -235,6 +235,9 @@ func DecodeProposal(genesis *chain.Genesis, data []byte) (*Proposal, error) {
 	case len(proposal.Approvals) == 0:
 		return nil, errors.New("proposal has no approval")
 	}
+	if proposal.Format == 1 {
+		proposal.PayoutName = payout.ConvertFormat1Name(proposal.PayoutName)
+	}
 	approvals, contents := proposal.Approvals, proposal.listUnsigned()
 	if err := errors.Join(checkAllFieldsSigned(contents[0]), proposal.checkPayoutRows()); err != nil {
 		return nil, err

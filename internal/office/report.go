@@ -5,12 +5,29 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/amount"
 	"github.com/bilvana/mixledger/internal/office/api"
 	"github.com/bilvana/mixledger/internal/office/payout"
 )
+
+// ResolveName is payout.ResolveName among the payouts of proposals, which may be nil, and of the ledger. o is nil while offline.
+func (o *Office) ResolveName(ctx context.Context, name string, proposals ...*Proposal) (_ string, queryError error) {
+	name = payout.ResolveName(name, func(id ledger.PayoutID) bool {
+		isProposed := slices.ContainsFunc(proposals, func(proposal *Proposal) bool {
+			return proposal != nil && payout.DeriveID(proposal.PayoutName) == id
+		})
+		if isProposed || o == nil {
+			return isProposed
+		}
+		record, err := o.Client.GetPayout(ctx, id)
+		queryError = cmp.Or(queryError, err)
+		return record.IsApproved()
+	})
+	return name, queryError
+}
 
 func (o *Office) getOpenPayout(ctx context.Context, name string) (api.Payout, error) {
 	record, err := o.Client.GetPayout(ctx, payout.DeriveID(name))

@@ -52,6 +52,15 @@ func (p *Payout) GetRowSource(recipient uint32) uint32 {
 	return p.Source
 }
 
+// FindRowFunder returns the account whose money has paid the row of recipient in an open payout, if the state shows it.
+// Before format 4, a revision kept no earlier source, and a row does not name the payer that sent it.
+func (p *Payout) FindRowFunder(recipient uint32) (account uint32, isKnown bool) {
+	if p.IsFunded() {
+		return p.GetRowSource(recipient), p.approvalHeight != 0
+	}
+	return p.Payers[0], len(p.Payers)+len(p.removedPayers) == 1
+}
+
 // listOtherSources returns the paid members of rows that an account other than source has funded in p.
 func (p *Payout) listOtherSources(rows *Payout, source uint32) (sources []rowSource) {
 	for recipient, row := range rows.ListRows() {
