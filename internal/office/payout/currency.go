@@ -49,6 +49,7 @@ func newUnitFinder(layout *layout, options Options) unitFinder {
 		unmapped:    make([]unmappedColumn, len(layout.names)), stated: make(map[string]*statedUnit), isLabelColumn: make(map[int]bool),
 	}
 	finder.addMentions(layout.headerRow, layout.table.Name, options.Currency)
+	finder.addUnnamedCurrency(layout.headerRow, layout.table.Name, options.Currency)
 	for index, name := range layout.names {
 		finder.unmapped[index].hasOtherValue = properNameHeader.MatchString(normalizeName(name))
 	}
@@ -81,12 +82,9 @@ func (r *listReader) collectMentions(row sheet.Row) {
 		return
 	}
 	r.describeSurroundingText(row.Number, rowText)
-	mentionCount := len(r.units.mentions)
 	r.units.addMentions(row.Number, rowText, r.options.Currency)
-	if row.Number != r.layout.headerRow && r.options.Currency.Code != "" {
-		if unit := findUnnamedCurrency(rowText, r.options.Currency, len(r.units.mentions) > mentionCount); unit != "" {
-			r.units.mentions = append(r.units.mentions, mention{row: row.Number, unit: unit})
-		}
+	if row.Number != r.layout.headerRow {
+		r.units.addUnnamedCurrency(row.Number, rowText, r.options.Currency)
 	}
 	r.marks.collectLegend(row, rowText)
 	// A field can start in any cell or line of the row.
@@ -119,6 +117,12 @@ func (f *unitFinder) addMentions(row int, text string, network amount.Currency) 
 	}
 	if unit := findScale(text, network); unit != "" {
 		f.mentions = append(f.mentions, mention{row, unit, true})
+	}
+}
+
+func (f *unitFinder) addUnnamedCurrency(row int, text string, network amount.Currency) {
+	if unit := findUnnamedCurrency(text, network); unit != "" {
+		f.mentions = append(f.mentions, mention{row: row, unit: unit})
 	}
 }
 

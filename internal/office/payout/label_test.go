@@ -263,3 +263,43 @@ func TestDescriptionOfACurrencyIsRefusedUnlessItIsNeutralOrOwn(t *testing.T) {
 	requireResult(t, "own", buildTitledList("Paid in Kenyan currency"), buildOptions("KES"), "total ")
 	requireResult(t, "foreign", buildTitledList("Paid in US currency"), buildOptions("KES"), "row 1: the file names the currency")
 }
+
+func TestOwnCurrencyOverridesAnUnnamedOneOnlyIfItIsAttached(t *testing.T) {
+	for _, title := range []string{
+		"Paid in local currency at 130 per USD", `"Paid in Kenyan currency, not in USD"`, "Paid in local currency,Budget: 5000 USD", `"Paid in local currency, USD: 130"`,
+		"Budget in USD; paid in local currency", "Local currency; not paid in USD", "All rows are in the same currency (Kenyan)", "All in one currency: local",
+		"\"Paid in Kenyan\nCurrency Units\"", "Paid in the single currency", "Host country currency",
+	} {
+		requireResult(t, title, buildTitledList(title), dollarOptions, "row 1: the file names the currency")
+	}
+	for _, title := range []string{
+		`"Paid in local currency (USD), 1 household = 5 members"`, "Local currency: USD. Week 2 total = 1200", "Local currency:,US dollars", "USD is the local currency",
+		`"Paid in USD, not in local currency"`, "Amounts in USD; agents exchange them for local currency", "All rows are in the same currency (USD)",
+		"All rows are in the same currency,Week 2", "No change in the currency rate: 130", "\"Cash programme Somalia\nCurrency conversion does not apply\"",
+	} {
+		requireResult(t, title, buildTitledList(title), dollarOptions, "total 50.00.")
+	}
+}
+
+func TestUnnamedCurrencyInASheetNameIsRefused(t *testing.T) {
+	for _, name := range []string{"Local currency", "Kenyan currency"} {
+		workbook := editWorkbook(t, func(file *excelize.File) error { return file.SetSheetName("Week 1", name) })
+		requireResult(t, name, workbook, dollarOptions, "the file names the currency")
+	}
+}
+
+func TestPowerOfTenIsAScaleInEveryUnitField(t *testing.T) {
+	for _, title := range []string{
+		`"Figures in 10,000 USD"`, "Payout list (in 100 USD)", `"In units of 1,000 USD"`, "Unit: 10k USD", "Unit: 1'000 USD", "Unit: 1000 dollars,Kakuma camp",
+		"(Unit: 1000 USD)", "Unit: Finance; Unit: 1000 USD", "Paid in 12 districts; Unit: 1000 USD",
+		"Unit: 1000USD", "Unit: USD1000", "Unit: ten thousand USD", "Unit: 10 thousand USD", "Value per unit: 1000 USD",
+	} {
+		requireResult(t, title, buildTitledList(title), dollarOptions, "row 1: the file names the currency")
+	}
+	for _, title := range []string{
+		"Unit: 10 USD/person", "Unit: 10 USD for each person", "Paid in 10 USD notes", "Paid in 10 districts,USD", "Paid in 1 USD",
+		"Transfer value per unit: 10 USD", "Cash is handed out in tens and twenties",
+	} {
+		requireResult(t, title, buildTitledList(title), dollarOptions, "total 50.00.")
+	}
+}

@@ -17,9 +17,10 @@ var (
 	legendSubject = regexp.MustCompile(`(?:^|\PL)(?:` + cancellationWords + `)(?:\PL|$)`)
 	legendStart   = regexp.MustCompile(`^(?:` + cancellationWords + `)(?:\PL|$)`)
 	legendColour  = regexp.MustCompile(`(?i)\b(?:colou?r|highlight|shad|red\b|yellow|gr[ae]y|green|blue|orange|pink|rouge|jaune|gris|roj[oa]|amarill)|أحمر`)
-	// fieldPrompt matches the end of a text that asks for a signature or a date in the cells after it.
-	fieldPrompt = regexp.MustCompile(`(?i)(?:\b(?:unless|if|until|without) (?:not |a |the )?(?:un)?(?:signed|signature|stamp(?:ed)?)[\pL ]*[.:]?|` +
-		`(?:^|[.;] )(?:signature|signed(?: by)?|(?:approved|checked|prepared) by|stamp|date) ?:?)\s*$`)
+	// fieldPrompt matches a whole last sentence that asks for a signature or a date of the document in the cells after it.
+	fieldPrompt = regexp.MustCompile(`(?i)(?:^|[.;] )(?:(?:(?:this |the )?(?:list|form|sheet|document) (?:is )?)?(?:void|invalid|not valid) (?:unless|if|until|without) ` +
+		`(?:not |a |the )?(?:un)?(?:signed|signature|stamp(?:ed)?)(?: (?:and|or) (?:a )?(?:signed|signature|stamp(?:ed)?|dated?))?(?: by(?: \pL+){1,3})?[.:]?|` +
+		`(?:signature|signed(?: by)?|(?:approved|checked|prepared) by|stamp|date) ?:?)\s*$`)
 )
 
 // rowColours holds the colours of a row's account and amount.
@@ -47,6 +48,8 @@ type markFinder struct {
 	legendRowsByFont map[sheet.Colour]int
 	// legendRowsBySample holds the rows that say so if the fill of one of their empty cells distinguishes a payment.
 	legendRowsBySample map[sheet.Colour]int
+	// legendRowsByLeadingSample holds the rows that say so unless all payments have the fill in that column.
+	legendRowsByLeadingSample map[colourMark]int
 	// lastSampleRow is the greatest row in legendRowsBySample whose sample is no field to fill in, or 0.
 	lastSampleRow int
 }
@@ -54,6 +57,7 @@ type markFinder struct {
 func newMarkFinder(layout *layout) markFinder {
 	finder := markFinder{
 		rowsByMark: make(map[colourMark][]int), legendRowsByFont: make(map[sheet.Colour]int), legendRowsBySample: make(map[sheet.Colour]int),
+		legendRowsByLeadingSample: make(map[colourMark]int),
 	}
 	for _, name := range layout.names {
 		finder.isFlagColumn = append(finder.isFlagColumn, cancellationHeader.MatchString(foldRemark(normalizeName(name))))
@@ -68,13 +72,16 @@ func (f *markFinder) collectLegend(row sheet.Row, text string) {
 		return
 	}
 	label := strings.Trim(foldRemark(text), " =:,")
-	isSampleLabel := len(row.EmptyFills) > 0 && (cancellationHeader.MatchString(label) ||
-		legendStart.MatchString(label) && row.EmptyFills[0].Column <= slices.IndexFunc(row.Cells, func(cell sheet.Cell) bool { return !isBlank(cell) }))
+	isSampleLabel := len(row.EmptyFills) > 0 && cancellationHeader.MatchString(label)
+	startsLegend, textColumn := legendStart.MatchString(label), slices.IndexFunc(row.Cells, func(cell sheet.Cell) bool { return !isBlank(cell) })
 	if isSampleLabel || legendColour.MatchString(text) || slices.ContainsFunc(row.Cells, func(cell sheet.Cell) bool { return cell.Colours.Fill != 0 }) {
 		f.legendRow = row.Number
 	}
 	for _, empty := range row.EmptyFills {
 		f.legendRowsBySample[empty.Fill] = row.Number
+		if startsLegend && empty.Column <= textColumn {
+			f.legendRowsByLeadingSample[colourMark{empty.Column, sheet.Colours{Fill: empty.Fill}}] = row.Number
+		}
 	}
 	if hasColourSample(row) {
 		f.lastSampleRow = max(f.lastSampleRow, row.Number)
@@ -174,6 +181,15 @@ func (r *listReader) checkColours(payments []record) {
 			r.marks.legendRowsBySample[colours[0].Fill], r.marks.legendRowsBySample[colours[1].Fill])
 	}
 	// A mark that every row has distinguishes none.
+	rowCountsByFill := make(map[colourMark]int)
+	for mark, rows := range r.marks.rowsByMark {
+		rowCountsByFill[colourMark{mark.column, sheet.Colours{Fill: mark.colours.Fill}}] += len(rows)
+	}
+	for sample, row := range r.marks.legendRowsByLeadingSample {
+		if rowCountsByFill[sample] < r.marks.rowCount {
+			r.marks.legendRow = max(r.marks.legendRow, row)
+		}
+	}
 	maps.DeleteFunc(r.marks.rowsByMark, func(_ colourMark, rows []int) bool { return len(rows) == r.marks.rowCount })
 	for mark := range r.marks.rowsByMark {
 		if mark.colours.Fill != 0 { // Its shade may differ from the sample's.

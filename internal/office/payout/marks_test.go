@@ -280,10 +280,18 @@ func TestFilledFieldInAFooterIsNoLegend(t *testing.T) {
 		{"A7", "Cancelled rows were deleted. Signature:", "B7", yellow, accepted}, {"A7", "Void without a stamp and a date", "B7", yellow, accepted},
 		{"A7", "Void unless signed:", "B7", blue, refused}, {"B7", "Void if unsigned", "A7", yellow, refused},
 		{"E7", "Void if unsigned", "D7", yellow, refused}, {"D7", "Void if unsigned", "F7", yellow, accepted},
+		{"A7", "Rows without a signature are cancelled and marked like this:", "B7", yellow, refused},
+		{"A7", "Do not pay the marked rows until signed:", "B7", yellow, refused}, {"A7", "This list is void unless signed by the manager:", "B7", yellow, accepted},
 		{"A7", "Cancelled:", "B7", yellow, refused}, {"A7", "Cancelled for a missing signature:", "B7", yellow, refused},
 	} {
 		requireResult(t, fmt.Sprint(test), reviseWorkbook(t, buildColouredList(t, ".b.b", "A", "A", ""), func(file *excelize.File) error {
 			return errors.Join(file.SetCellStr("Week 1", test.textCell, test.text), setCellFill(file, test.filledCell, test.fill))
 		}), testOptions, test.expected)
 	}
+}
+
+func TestColumnThatIsFilledDownToAFooterIsNoLegend(t *testing.T) {
+	requireResult(t, "filled column", reviseWorkbook(t, buildColouredList(t, "bbbb", "A", "A", ""), func(file *excelize.File) error {
+		return errors.Join(setCellFill(file, "A7", "DDEBF7"), file.SetCellStr("Week 1", "B7", "Cancelled rows were deleted"))
+	}), testOptions, "total 20.00.")
 }

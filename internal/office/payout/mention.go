@@ -44,13 +44,18 @@ var (
 	// phraseStart matches the text before a word that no number can precede.
 	phraseStart = regexp.MustCompile(`(?:^|[,;:]\s|\s[–-]\s)$`)
 	// unitField matches "Unit:", which can also introduce a department, and "in" before a power of ten.
-	unitField = regexp.MustCompile(`(?i)(?:^|\PL)(?:(?:units?|unité|unidade?)\s*[:=,][\s,]*(.*)|(?:in|en|em) (1(?:[,. ]?000)+ .*))`)
+	unitField = regexp.MustCompile(`(?i)(?:^|\PL)(?:(?:units?|unité|unidade?)(?: of measure)?\s*[:=,][\s,]*|(?:in|en|em) (?:units of )?(1))`)
 	// powerOfTen matches a multiplier other than 1.
-	powerOfTen = regexp.MustCompile(`\b(?:1(?:0?(?:, ?|[. ])?000|0+)+(?:[.,]00)?|0[.,]0*1)\b`)
+	powerOfTen = regexp.MustCompile(`\b(?:1(?:0?(?:, ?|[.'’ ])?000|0+)+(?:[.,]00?)?|10*[kK]|0[.,]0*1)\b`)
+	// spelledMultiplier and attachedCode match the start of "ten thousand USD", and of "1000USD" and "USD1000".
+	spelledMultiplier = regexp.MustCompile(`(?i)^(?:10*|one|ten|(?:one )?hundred) (?:thousand|million) `)
+	attachedCode      = regexp.MustCompile(`^(?:([\d,.]+)([A-Z]{3})|([A-Z]{3})(\d))`)
+	// unitEnd matches the end of a unit that another cell or statement follows.
+	unitEnd = regexp.MustCompile(`, \pL|[)\]]`)
 	// plausibleRate matches a powerOfTen that can also be the amount of a row.
 	plausibleRate = regexp.MustCompile(`^100?(?:[.,]00)?$`)
 	// rateSuffix matches the text after an amount that is no unit, as in "100 USD per household".
-	rateSuffix = regexp.MustCompile(`(?i)^\s*(?:per|each)\b`)
+	rateSuffix = regexp.MustCompile(`(?i)^\s*(?:(?:per|(?:for )?each)\b|/ ?\pL)`)
 	// frenchMarch matches a date whose month also spells millions of ARS.
 	frenchMarch = regexp.MustCompile(`^MARS 20\d\d\b`)
 	// properNameHeader matches the header of a column whose values, such as "Lira", name a location or a person.
@@ -166,13 +171,13 @@ func findDeclaredLabel(text string, network amount.Currency) string {
 // findScale returns the words of text that put the amounts in cents or thousands, or "".
 func findScale(text string, network amount.Currency) string {
 	text = amount.NormalizeDigits(text[:min(len(text), maxMentionTextSize)])
-	if match := unitField.FindStringSubmatch(text); match != nil {
-		label := findDeclaredLabel("currency: "+match[1]+match[2], network)
-		// A multiplier of 1000 or more is a scale, whatever follows it.
-		multiplier := powerOfTen.FindString(label)
-		isRate := plausibleRate.MatchString(multiplier) && rateSuffix.MatchString(strings.TrimPrefix(match[1], label))
-		if unit := strings.Trim(powerOfTen.ReplaceAllString(label, ""), " ."); multiplier != "" && !isRate && (amount.IsSpelling(unit) || network.HasUnit(unit)) {
-			return label
+	for _, span := range unitField.FindAllStringSubmatchIndex(text, -1) {
+		start := span[1]
+		if span[2] >= 0 {
+			start = span[2]
+		}
+		if unit := findMultipliedUnit(getContext(text, start), strings.HasSuffix(strings.ToLower(text[max(0, span[0]-len("per")):span[0]]), "per"), network); unit != "" {
+			return unit
 		}
 	}
 	var previous amount.Term
@@ -188,6 +193,7 @@ func findScale(text string, network amount.Currency) string {
 			// In "Shillings thousand five hundred" and "Block (K)" the word is no unit.
 			isAlone := clauseEnd.MatchString(getContext(text, term.End))
 			switch word := strings.ToLower(text[term.Start:term.End]); {
+			case word == "tens" && strings.HasPrefix(text[term.End:], " and "): // "in tens and twenties" names banknotes.
 			case isAfterCurrency && (isAlone || previous.IsCurrency() && word != "thousand" && word != "k"):
 				return strings.TrimSpace(text[previous.Start : term.Start+len(match)])
 			case word != "k" && scaleMarker.MatchString(text[max(0, term.Start-maxContextSize):term.Start]):
@@ -199,6 +205,22 @@ func findScale(text string, network amount.Currency) string {
 			}
 		}
 		previous = term
+	}
+	return ""
+}
+
+// findMultipliedUnit returns the power of ten and the currency with which text, the value of a unitField, starts, or "".
+// isPerUnit is set after "per unit:".
+func findMultipliedUnit(text string, isPerUnit bool, network amount.Currency) string {
+	text = attachedCode.ReplaceAllString(spelledMultiplier.ReplaceAllString(text, "1000 "), "$1$3 $2$4")
+	wholeLabel := findDeclaredLabel("currency: "+text, network)
+	for _, label := range []string{wholeLabel, unitEnd.Split(wholeLabel+" ", 2)[0]} {
+		// A multiplier of 1000 or more is a scale, whatever follows it.
+		multiplier := powerOfTen.FindString(label)
+		isRate := plausibleRate.MatchString(multiplier) && (isPerUnit || rateSuffix.MatchString(strings.TrimPrefix(text, strings.TrimSpace(label))))
+		if unit := strings.Trim(powerOfTen.ReplaceAllString(label, ""), " ."); multiplier != "" && !isRate && (amount.IsSpelling(unit) || network.HasUnit(unit)) {
+			return label
+		}
 	}
 	return ""
 }
