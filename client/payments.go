@@ -186,7 +186,8 @@ func (c *Client) SendDirectly(key string) (Payment, error) {
 // Rows that another copy is proven to have executed under the same key get that outcome, and are not paid again, also
 // if the other rows differ. Any other row whose account it has paid since the key's first use is dismissed.
 // In a list outside a payout, every remaining row whose account another copy has ever paid is held again.
-// A payout of several rows skips only what its key has paid without a payout.
+// A list under a payout dismisses nothing. If its key may have been used without a payout, every remaining row whose
+// account another copy has ever paid from the account's own money is held again.
 // It returns ErrPartlyHeld while other rows await an outcome, because those may yet be held too.
 func (c *Client) ResolveHeld(key string, payAgain bool) (Payment, error) {
 	if payAgain {

@@ -87,8 +87,13 @@ func (s Summary) FormatTotal() string {
 }
 
 // IsHeldList reports whether the payment is held, and client.ResolveHeld pays only the accounts that no other copy has paid.
-func (s Summary) IsHeldList() bool {
-	return s.Status == client.StatusHeld && len(s.PayoutID) == 0 && (len(s.Rows) > 1 || s.List != nil)
+func (s Summary) IsHeldList() bool { return s.hasHeldListRows() && len(s.PayoutID) == 0 }
+
+// IsHeldPayoutList reports whether the payment is a held list under a payout, which may need client.PayAllHeld.
+func (s Summary) IsHeldPayoutList() bool { return s.hasHeldListRows() && len(s.PayoutID) > 0 }
+
+func (s Summary) hasHeldListRows() bool {
+	return s.Status == client.StatusHeld && (len(s.Rows) > 1 || s.List != nil)
 }
 
 // rowTally counts the outcomes of a payment's rows.

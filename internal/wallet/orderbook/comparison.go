@@ -28,15 +28,15 @@ func (o *Order) needsComparison() bool {
 // isNewList reports whether the order must not pay an account that another copy has paid.
 func (o *Order) isNewList() bool { return o.NeedsStart && !o.IsRepeat }
 
-// isResolvedList reports whether the user has released rows of which other copies may have paid only some.
-func (o *Order) isResolvedList() bool {
-	return o.IsResolved && (len(o.Rows) > 1 || o.List != nil) && len(o.PayoutID) == 0
-}
+func (o *Order) isList() bool { return len(o.Rows) > 1 || o.List != nil }
 
-// skipsRowsOfKey reports whether the order is a resolved payout that must not pay the rows that its key has paid without
-// a payout.
+// isResolvedList reports whether the user has released rows of which other copies may have paid only some.
+func (o *Order) isResolvedList() bool { return o.IsResolved && o.isList() && len(o.PayoutID) == 0 }
+
+// skipsRowsOfKey reports whether the order is a resolved payout that must not pay the rows that its key may have paid
+// without a payout.
 func (o *Order) skipsRowsOfKey() bool {
-	return o.IsResolved && len(o.Rows) > 1 && len(o.PayoutID) > 0 && !o.IsKeyNew && !o.PaysAllAccounts
+	return o.IsResolved && o.isList() && len(o.PayoutID) > 0 && !o.IsKeyNew && !o.PaysAllAccounts
 }
 
 // needsWholeHistory reports whether the order is a resolved list from which any foreign entry may remove a row.
@@ -128,7 +128,7 @@ func (b *Book) compareOrder(order *Order) {
 		b.adoptForeignOutcomes(order, true)
 		b.adoptForeignRows(order) // A retry may have paid a row that the order's own part did not.
 		b.adoptForeignOutcomes(order, false)
-		if order.isResolvedList() && !order.PaysAllAccounts {
+		if order.isResolvedList() && !order.PaysAllAccounts || order.skipsRowsOfKey() && b.mayHaveKeyWithoutPayout(order) {
 			b.holdPaidAccounts(order, 0)
 		} else if order.isResolvedList() && order.isAmendment() {
 			b.holdPaidAccounts(order, b.findListStart(order))
@@ -139,7 +139,7 @@ func (b *Book) compareOrder(order *Order) {
 		return
 	}
 	if len(order.PayoutID) > 0 {
-		if !isComplete || b.hasPaidKeyWithoutPayout(order) {
+		if !isComplete || b.mayHaveKeyWithoutPayout(order) {
 			order.Limit, order.IsLimitFixed = 0, true
 		}
 		return
@@ -171,9 +171,9 @@ func (b *Book) computeUnknownLimit(order *Order) uint64 {
 // computeForeignLimit returns the highest sequence number with which no entry of Foreign makes order a second
 // payment: math.MaxUint64 if none concerns it, and 0 if the ledger would not recognise one that may.
 func (b *Book) computeForeignLimit(order *Order) uint64 {
-	identity, recipients, rows := b.buildIdentity(order), map[uint32]bool{}, map[ledger.Output]bool{}
+	identity, recipients, rows := b.buildIdentity(order), order.mapRecipients(), map[ledger.Output]bool{}
 	for _, row := range order.ListOutputs(0, len(order.Rows)) {
-		recipients[row.Recipient], rows[row] = true, true
+		rows[row] = true
 	}
 	isKeyChosen := !order.IsKeyNew && order.SaleID == ""
 	hasSaleOrderID, limit := deriveSaleOrderID(order.Key) != nil, uint64(math.MaxUint64)
@@ -194,8 +194,8 @@ func (b *Book) computeForeignLimit(order *Order) uint64 {
 				limit = min(limit, entry.Sequence+ledger.OrderSpan)
 				continue
 			}
-			mayHaveKey := isKeyChosen && (len(part.Tag) == 0 || entry.Index < b.KeyStart)
-			isComparable := len(part.Tag) > 0 && entry.Index >= b.KeyStart || len(part.ID) > 0 && hasSaleOrderID
+			mayHaveKey := isKeyChosen && !b.hasUsableTag(entry, part)
+			isComparable := b.hasUsableTag(entry, part) || len(part.ID) > 0 && hasSaleOrderID
 			mayHaveSale := mayBeSale && !isComparable
 			for index, row := range part.Rows {
 				isRepeated := order.isNewList() || order.MayBeRerun && rows[row]

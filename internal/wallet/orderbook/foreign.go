@@ -41,6 +41,7 @@ type ForeignPart struct {
 	Fingerprint ledger.Fingerprint `json:"fingerprint,omitempty"`
 	Rows        []ledger.Output    `json:"rows"`
 	Outcomes    []ledger.Outcome   `json:"outcomes"`
+	IsPayout    bool               `json:"payout,omitempty"`
 }
 
 // loadForeign marks everything up to ForeignEnd as unread if an earlier release stored the account, and any withheld
@@ -181,14 +182,14 @@ func (b *Book) addForeign(index uint64, entry *ledger.SentEntry) {
 }
 
 func splitForeignParts(contents *ledger.UnsignedTransaction, outcomes []ledger.Outcome) (parts []ForeignPart) {
-	rows := contents.Outputs
+	rows, isPayout := contents.Outputs, contents.Kind == ledger.KindPayout
 	if len(contents.Parts) == 0 {
-		return []ForeignPart{{Rows: rows, Outcomes: outcomes}}
+		return []ForeignPart{{Rows: rows, Outcomes: outcomes, IsPayout: isPayout}}
 	}
 	for _, part := range contents.Parts {
 		count := part.RowCount
 		fingerprint := ledger.ComputeFingerprint(part.Tag, contents.Payout, rows[:count])
-		foreign := ForeignPart{Tag: part.Tag[:], Fingerprint: fingerprint, Rows: rows[:count], Outcomes: outcomes[:count]}
+		foreign := ForeignPart{Tag: part.Tag[:], Fingerprint: fingerprint, Rows: rows[:count], Outcomes: outcomes[:count], IsPayout: isPayout}
 		if part.HasID() {
 			foreign.ID = part.ID[:]
 		}

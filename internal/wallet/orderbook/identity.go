@@ -159,15 +159,22 @@ func (b *Book) adoptForeignOutcomes(order *Order, isPaidOnly bool) {
 	}
 }
 
-// hasPaidKeyWithoutPayout reports whether an entry of Foreign has paid from the account's own money under the key of
-// order. The ledger does not count those rows as a payout's.
-func (b *Book) hasPaidKeyWithoutPayout(order *Order) bool {
-	identity := b.buildIdentity(order)
-	isPayment := func(part ForeignPart) bool {
-		return identity.isFirstPart(part) && slices.ContainsFunc(part.Outcomes, isPaid) &&
-			part.Fingerprint == ledger.ComputeFingerprint(ledger.OrderTag(part.Tag), ledger.PayoutID{}, part.Rows)
-	}
-	return slices.ContainsFunc(b.Foreign, func(entry *ForeignEntry) bool { return slices.ContainsFunc(entry.Parts, isPayment) })
+// hasUsableTag reports whether part has a tag that the Book's key can derive.
+func (b *Book) hasUsableTag(entry *ForeignEntry, part ForeignPart) bool {
+	return len(part.Tag) > 0 && entry.Index >= b.KeyStart
+}
+
+// mayHaveKeyWithoutPayout reports whether an entry of Foreign may have used the key of order for the account's own money.
+// The ledger does not count those rows as a payout's. A rejected part counts, since its retry has another key.
+func (b *Book) mayHaveKeyWithoutPayout(order *Order) bool {
+	identity, recipients := b.buildIdentity(order), order.mapRecipients()
+	isToRecipient := func(row ledger.Output) bool { return recipients[row.Recipient] }
+	return slices.ContainsFunc(b.Foreign, func(entry *ForeignEntry) bool {
+		return len(entry.Parts) == 0 || slices.ContainsFunc(entry.Parts, func(part ForeignPart) bool {
+			return !part.IsPayout && (identity.isFirstPart(part) || identity.hasTagOfFirstRow(part) ||
+				!b.hasUsableTag(entry, part) && slices.ContainsFunc(part.Rows, isToRecipient))
+		})
+	})
 }
 
 // mayHaveForeignExecution reports whether an entry before Base may have executed a part of order.

@@ -109,8 +109,8 @@ type Order struct {
 	MayBeRerun bool `json:"rerun,omitempty"`
 	// ComparisonEnd is not 0 while the order is to be compared with the foreign entries before that index.
 	ComparisonEnd uint64 `json:"comparison_end,omitempty"`
-	// BaseCount is Account.Base.Count when the order was entered or resolved. FirstCompared is that of the order that
-	// this one amends: it is not compared with earlier entries.
+	// BaseCount is Account.Base.Count when the order was entered or resolved. FirstCompared is at most that of the order
+	// that this one amends: it is not compared with earlier entries.
 	BaseCount     uint64 `json:"base_count,omitempty"`
 	FirstCompared uint64 `json:"first_compared,omitempty"`
 	// ExecutionIndex is that of the sent entry with the order's first outcome. If an earlier release stored that,
@@ -246,6 +246,14 @@ func (o *Order) ListOutputs(firstRow, rowCount int) []ledger.Output {
 		outputs[index] = ledger.Output{Recipient: row.Recipient, Amount: row.Amount}
 	}
 	return outputs
+}
+
+func (o *Order) mapRecipients() map[uint32]bool {
+	recipients := make(map[uint32]bool, len(o.Rows))
+	for _, row := range o.Rows {
+		recipients[row.Recipient] = true
+	}
+	return recipients
 }
 
 // newContents returns a transaction for the order, without rows.

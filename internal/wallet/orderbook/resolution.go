@@ -15,6 +15,7 @@ import (
 // a retry or correction it lifts it only for the payments that are known to precede its list (findListStart).
 
 // holdPaidAccounts holds each queued row whose account a foreign entry from firstIndex on has paid, or may have.
+// A payout ignores the parts of payouts, which the ledger checks.
 func (b *Book) holdPaidAccounts(order *Order, firstIndex uint64) {
 	isAccountPaid, hasUnknownEntry := map[uint32]bool{}, b.CountUnread(firstIndex, b.ForeignEnd) > 0
 	for _, entry := range b.Foreign {
@@ -23,6 +24,9 @@ func (b *Book) holdPaidAccounts(order *Order, firstIndex uint64) {
 		}
 		hasUnknownEntry = hasUnknownEntry || len(entry.Parts) == 0
 		for _, part := range entry.Parts {
+			if part.IsPayout && len(order.PayoutID) > 0 {
+				continue
+			}
 			for index, row := range part.Rows {
 				if outcome := part.Outcomes[index]; isPaid(outcome) || outcome == ledger.OutcomePaidOtherAmount {
 					isAccountPaid[row.Recipient] = true
@@ -65,11 +69,14 @@ func (b *Book) hasWithheldEntry() bool {
 
 // adoptForeignRows finishes one queued row for each row that listPartsSinceStart has paid: an equal one, or in a list
 // one with its account. The row is confirmed if it is equal and proven to be of the order's key, and otherwise dismissed.
+// A payout takes only the confirmations of parts without a payout.
 func (b *Book) adoptForeignRows(order *Order) {
-	if len(order.PayoutID) > 0 && (!order.skipsRowsOfKey() || !b.hasPaidKeyWithoutPayout(order)) {
+	isPayout := len(order.PayoutID) > 0
+	if isPayout && (!order.skipsRowsOfKey() || !b.mayHaveKeyWithoutPayout(order)) {
 		return
 	}
 	parts, outputs := b.listPartsSinceStart(order), order.ListOutputs(0, len(order.Rows))
+	parts = slices.DeleteFunc(parts, func(part ForeignPart) bool { return isPayout && part.IsPayout })
 	paidCounts, provenCounts := map[ledger.Output]int{}, map[ledger.Output]int{}
 	for partIndex, isProven := range b.findPartsOfKey(order, parts) {
 		for index, row := range parts[partIndex].Rows {
@@ -90,7 +97,7 @@ func (b *Book) adoptForeignRows(order *Order) {
 	}
 	for index, output := range outputs {
 		row := &order.Rows[index]
-		if row.Status != StatusQueued || paidCounts[output] <= 0 {
+		if row.Status != StatusQueued || paidCounts[output] <= 0 || isPayout && provenCounts[output] <= 0 {
 			continue
 		}
 		if row.Status = StatusDismissed; provenCounts[output] > 0 {
@@ -99,7 +106,7 @@ func (b *Book) adoptForeignRows(order *Order) {
 		paidCounts[output]--
 		provenCounts[output]--
 	}
-	if len(order.Rows) == 1 { // The user has decided on the amount of a single row.
+	if isPayout || len(order.Rows) == 1 { // The user has decided on the amount of a single row.
 		return
 	}
 	dismissOtherAmounts(order, paidCounts)

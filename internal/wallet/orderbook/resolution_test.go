@@ -236,3 +236,13 @@ func TestPayAllOfACorrectionHoldsPaidAccountsOfAListBegunAfterHeldRows(t *testin
 		t.Error("the corrected row is queued, expected held or final")
 	}
 }
+
+// The key has paid accounts 0 to 9 without a payout, and a later payout accounts 10 to 19.
+func TestResolvedPayoutIgnoresTheRowsOfAnotherPayout(t *testing.T) {
+	book, order := buildResolvedList(0, 20, firstPart, paidPart{otherKeyRow, 10})
+	book.Foreign[1].Parts[0].IsPayout = true
+	order.IsResolved, order.PayoutID = true, make([]byte, len(ledger.PayoutID{}))
+	if book.compareOrder(order); order.Rows[5].Status != StatusConfirmed || order.Rows[15].Status != StatusQueued {
+		t.Errorf("the rows are %s and %s, expected confirmed and queued", order.Rows[5].Status, order.Rows[15].Status)
+	}
+}

@@ -258,12 +258,13 @@ func (c *holdingClient) ResolveHeld(key string, payAgain bool) (client.Payment, 
 type heldListClient struct {
 	wallet.Client
 	decision string
+	payoutID []byte
 }
 
 func (c *heldListClient) GetPayment(key string) (client.Payment, error) {
 	row := client.Row{Output: client.Output{Recipient: client.AccountFromIndex(1), Amount: 5}, Status: client.StatusHeld}
 	paid := client.Row{Output: row.Output, Status: client.StatusConfirmed}
-	return client.Payment{Key: key, Status: client.StatusHeld, Rows: []client.Row{row, paid, row}}, nil
+	return client.Payment{Key: key, Status: client.StatusHeld, Rows: []client.Row{row, paid, row}, PayoutID: c.payoutID}, nil
 }
 
 func (c *heldListClient) ResolveHeld(key string, payAgain bool) (client.Payment, error) {
@@ -286,6 +287,12 @@ func TestHeldListOffersBothDecisions(t *testing.T) {
 			t.Errorf("the decision is %q, expected %q", held.decision, change)
 		}
 	}
+}
+
+func TestHeldPayoutOffersPayAll(t *testing.T) {
+	page := openPage(t, buildOfflineConfig())
+	page.session.Client = &heldListClient{Client: page.session.Client, payoutID: client.DerivePayoutID("week")}
+	page.openPath("payment?key=week", `value="pay-again"`, `value="pay-all"`)
 }
 
 func TestHeldPaymentIsNeverCalledUnpaid(t *testing.T) {

@@ -1,0 +1,89 @@
+package client
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// enterPayout queues outputs under the key "week". No such payout is approved, so a row that is sent is rejected.
+func (p *testPhone) enterPayout(outputs []Output) *testPhone {
+	_, err := p.Pay(Order{Key: "week", Outputs: outputs, PayoutID: DerivePayoutID("week"), List: &ListLink{Key: "week"}})
+	p.n.Require(err)
+	return p
+}
+
+// expectResolvedRows passes the held payment "week" to resolve, and compares the statuses of its rows with expected.
+func (p *testPhone) expectResolvedRows(resolve func(key string), expected ...Status) {
+	p.n.t.Helper()
+	resolve("week")
+	time.Sleep(recoveryTimeout)
+	payment, err := p.GetPayment("week")
+	p.n.Require(err)
+	if !slices.EqualFunc(payment.Rows, expected, func(row Row, status Status) bool { return row.Status == status }) {
+		p.n.t.Fatalf("the rows are %+v, expected %v", payment.Rows, expected)
+	}
+}
+
+func TestPayoutHoldsTheAccountsThatAReplacedKeyPaidFromOwnMoney(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		n.connectPhone(0, lossless).payAndConfirm("week", buildList(2, 5)...)
+		phone := n.replaceKey().enterPayout(buildList(3, 5))
+		phone.expectResolvedRows(phone.payHeldAgain, StatusHeld, StatusHeld, StatusRejected)
+		phone.expectResolvedRows(phone.payAllHeld, StatusRejected, StatusRejected, StatusRejected)
+	})
+}
+
+func TestPayoutIsSentAfterAPayoutOfAReplacedKey(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		n.connectPhone(0, lossless).enterPayout(buildList(2, 5)).waitForStatus("week", StatusRejected, recoveryTimeout)
+		n.replaceKey().enterPayout(buildList(3, 5)).waitForStatus("week", StatusRejected, recoveryTimeout)
+	})
+}
+
+func TestUndisclosedTransactionHoldsAPayout(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		lost, rows := n.connectPhone(0, lossless), buildScatteredList(200)
+		lost.payAndConfirm("week", rows...)
+		n.Require(lost.Close())
+		phone := n.restoreFromPhrase(0).readHistory().enterPayout([]Output{rows[0], rows[2]})
+		phone.expectResolvedRows(phone.payHeldAgain, StatusHeld, StatusHeld)
+		phone.expectResolvedRows(phone.payAllHeld, StatusRejected, StatusRejected)
+	})
+}
+
+// The ledger rejects every row under the key of the list, and a correction pays them.
+func TestPayoutHoldsTheAccountsThatAnAmendmentPaidFromOwnMoney(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		lost := n.connectPhone(0, lossless)
+		lost.pay("week", buildList(2, 1<<40)...)
+		lost.waitForStatus("week", StatusRejected, recoveryTimeout)
+		lost.payAndConfirm("correction", buildList(2, 5)...)
+		n.Require(lost.Close())
+		phone := n.restoreFromPhrase(0).enterPayout(buildList(2, 5))
+		phone.expectResolvedRows(phone.payHeldAgain, StatusHeld, StatusHeld)
+	})
+}
+
+func TestResolvedPayoutOfOneRowSkipsTheRowThatItsKeyHasPaid(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		lost := n.connectPhone(0, lossless)
+		lost.payAndConfirm("week", buildList(1, 5)...)
+		n.Require(lost.Close())
+		phone := n.restoreFromPhrase(0).enterPayout(buildList(1, 5))
+		phone.expectResolvedRows(phone.payHeldAgain, StatusConfirmed)
+	})
+}
+
+// The key has paid two of three rows. The later payment to the third account may be a correction or another week.
+func TestResolvedPayoutHoldsARowAfterALaterPayment(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		lost := n.connectPhone(0, lossless)
+		lost.payAndConfirm("week", buildList(2, 5)...)
+		lost.payAndConfirm("next week", buildList(3, 7)...)
+		n.Require(lost.Close())
+		phone := n.restoreFromPhrase(0).enterPayout(buildList(3, 5))
+		phone.expectResolvedRows(phone.payHeldAgain, StatusConfirmed, StatusConfirmed, StatusHeld)
+		phone.expectResolvedRows(phone.payAllHeld, StatusConfirmed, StatusConfirmed, StatusRejected)
+	})
+}
