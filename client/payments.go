@@ -70,7 +70,7 @@ func (w *wallet) newOrder(order Order) *orderbook.Order {
 		MayBeRerun: order.MayBeRerun, List: (*orderbook.ListLink)(order.List.clone()),
 	}
 	if first := w.history.byKey[getListKey(added)]; first != nil && order.IsKeyNew && first.IsFirstExecution() {
-		added.FirstCompared = first.BaseCount
+		added.FirstCompared = min(first.BaseCount, w.book.FindEarlierAttempt(first))
 	}
 	for index, output := range order.Outputs {
 		added.Rows[index] = orderbook.Row{

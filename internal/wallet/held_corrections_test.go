@@ -1,10 +1,12 @@
 package wallet
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/lab/inprocess"
+	"github.com/bilvana/mixledger/internal/ledger"
 )
 
 // resolveUntilFinalOrHeld calls resolve for the held payment with key, and returns its next held or final status.
@@ -93,4 +95,32 @@ func TestPayAllOfACorrectionOfAnotherCopysListPaysAnAccountOfTheWeekBefore(t *te
 		payAllOfCorrection(n, restored, 1, 2, 3)
 		requireSpent(t, n, restored, 60)
 	})
+}
+
+// The lost phone's list paid nobody, and its correction paid account 2. The restored phone's list has another key and
+// pays account 1. After ledger.WindowSize purchases only the comparison with the history holds its correction.
+func TestCorrectionSkipsTheCorrectionOfAListThatPaidNobody(t *testing.T) {
+	t.Parallel()
+	for _, purchaseCount := range []int{0, ledger.WindowSize} {
+		t.Run(fmt.Sprint(purchaseCount, " purchases"), func(t *testing.T) {
+			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+				lost := openSession(t, n.GetPhoneConfig(0), false)
+				payUntilFinalOrHeld(n, lost, buildListOrder("random", unknownAccount))
+				correction := buildListOrder("fix", 2)
+				correction.Corrects = "random"
+				correction, _, err := lost.PrepareCorrection(correction)
+				requireNoError(t, err)
+				payUntilFinalOrHeld(n, lost, correction)
+
+				restored := openRestoredSession(t, n, lost)
+				payUntilFinalOrHeld(n, restored, buildListOrder("list", 1, unknownAccount))
+				resolveUntilFinalOrHeld(n, restored, "list", func(key string) (client.Payment, error) { return restored.Client.ResolveHeld(key, true) })
+				payUnrelated(n, restored, purchaseCount)
+				if status := payAllOfCorrection(n, restored, 1, 2); status != client.StatusHeld {
+					t.Errorf("the correction is %s, expected held", status)
+				}
+				requireSpent(t, n, restored, 20)
+			})
+		})
+	}
 }

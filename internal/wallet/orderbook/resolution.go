@@ -60,6 +60,29 @@ func (b *Book) findListStart(order *Order) uint64 {
 	// A list that took every outcome from foreign entries has FinalAt, but no ExecutionIndex.
 	hasOwnEntry := slices.ContainsFunc(list.Rows, func(row Row) bool { return row.TransactionID != "" })
 	firstIndex, _ := b.findFirstUse(b.buildIdentity(list), hasOwnEntry)
+	if list.IsFirstExecution() {
+		return min(firstIndex, b.FindEarlierAttempt(list))
+	}
+	return firstIndex
+}
+
+// FindEarlierAttempt returns the lowest index of a foreign entry that failed to pay an account of list, or math.MaxUint64.
+// Such an entry holds no list, but may be this one under another key, which that copy has then amended. It is ignored if
+// the user has declared the list a new week, by PaysAllAccounts or by IsRepeat without a hold.
+func (b *Book) FindEarlierAttempt(list *Order) uint64 {
+	firstIndex, recipients := uint64(math.MaxUint64), list.mapRecipients()
+	if list.List == nil || list.PaysAllAccounts || list.IsRepeat && !list.IsResolved {
+		return firstIndex
+	}
+	for _, entry := range b.Foreign {
+		for _, part := range entry.Parts {
+			for index, row := range part.Rows {
+				if recipients[row.Recipient] && !isPaid(part.Outcomes[index]) {
+					firstIndex = min(firstIndex, entry.Index)
+				}
+			}
+		}
+	}
 	return firstIndex
 }
 
