@@ -2,6 +2,7 @@ package office
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"testing/synctest"
 
@@ -87,5 +88,44 @@ func TestOfflineCorrectionOfVersion3NeedsNoKnownHeightToRemoveARow(t *testing.T)
 		requireError(t, submitCorrection(3), "needs --known-block")
 		requireNoError(t, submitCorrection(1))
 		requireBalance(t, network, 0, -4*rowAmount)
+	})
+}
+
+// 0.3.0 copied Repeats from the proposal of --replaces into an offline correction. The replaced proposal's Salt stands in
+// for an approval before the upgrade.
+func TestOfflineRemovalOfVersion3IsSubmitted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, run := startPayout(t, buildList(2, 3))
+		office, next := connectOffice(network, "approver-1"), NewPayoutAction("next", []uint32{0}, run.List)
+		next.Repeats = run.Name
+		latest := approveAction(t, network.Genesis, next)
+		submitLatest := func() error {
+			result, err := office.SubmitProposal(t.Context(), latest)
+			return errors.Join(err, errors.Join(result.Rejections...))
+		}
+		submitRemoval := func(remainingCount uint32, repeats string) error {
+			removal := NewPayoutAction("next", []uint32{0}, buildList(2, remainingCount))
+			removal.Repeats, removal.Replaces = repeats, &ReplacedApproval{Payers: latest.Payers, Outputs: latest.Outputs, Salt: latest.Salt}
+			latest = approveAction(t, network.Genesis, removal)
+			latest.Format = 3
+			return submitLatest()
+		}
+		requireNoError(t, errors.Join(submitLatest(), submitRemoval(2, "")))
+		requireNoError(t, submitRemoval(1, run.Name))
+	})
+}
+
+func TestRefusalWithoutAKnownHeightNamesTheCorrectionAndARemedyThatWorks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, run := startPayout(t, buildList(2, 3))
+		office, correction := connectOffice(network, "approver-1"), NewPayoutAction(run.Name, []uint32{0}, run.List)
+		correction.Outputs[0].Amount++
+		requireNoError(t, office.PrepareCorrection(t.Context(), &correction, false))
+		requireNoError(t, submitAction(t, office, correction))
+		next := correction
+		next.PayoutName, next.Repeats, next.Replaces, next.KnownHeight = "next", run.Name, nil, 0
+		requireRepeatRefusal(t, office, next, fmt.Sprintf("%s, with --repeats %q. A correction has added or changed those rows", currentHeightRemedy, run.Name))
+		next.KnownHeight = office.Client.GetVerifiedHeight()
+		requireNoError(t, submitAction(t, office, next))
 	})
 }
