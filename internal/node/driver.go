@@ -126,6 +126,7 @@ func (n *Node) onCommit(commit replica.Commit) {
 	if previous == nil || previous.Directory.Roster.Epoch != roster.Epoch {
 		n.watcher.SetRoster(roster)
 	}
+	n.watcher.SetExcluded(roster.Occupied().Subtract(state.Directory.Live))
 }
 
 // announceMixKey offers this validator's key for the pending table until a block holds it. Validators

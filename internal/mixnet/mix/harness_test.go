@@ -89,6 +89,8 @@ type testNetwork struct {
 	sendsProbes   bool
 	// silentSince holds when each mix last answers a ping. Mixes detect silence if it is not nil.
 	silentSince map[chain.ValidatorID]time.Time
+	// extraRoundTrips is added to the round trips that a mix and its peers measure.
+	extraRoundTrips map[chain.ValidatorID]time.Duration
 }
 
 func enableAlternatives(parameters *chain.Parameters) { parameters.AlternativeMixes = true }

@@ -34,8 +34,11 @@ func (n *testNetwork) createLinks(id chain.ValidatorID) Links {
 	return testLinks{n, id}
 }
 
-func (testLinks) Ping(chain.ValidatorID)                 {}
-func (testLinks) GetRTT(chain.ValidatorID) time.Duration { return 2 * linkDelay }
+func (testLinks) Ping(chain.ValidatorID) {}
+
+func (l testLinks) GetRTT(id chain.ValidatorID) time.Duration {
+	return 2*linkDelay + l.network.extraRoundTrips[id] + l.network.extraRoundTrips[l.self]
+}
 
 func (l testLinks) GetLastHeard(id chain.ValidatorID) time.Time {
 	heardAt := time.Now()

@@ -6,6 +6,7 @@ import (
 	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
+	"github.com/bilvana/mixledger/internal/transport/peerwatch"
 )
 
 // A batch waits up to a timeout for its last bundles. These rules keep a few mixes from using that timeout in every
@@ -23,6 +24,8 @@ const (
 	requestedWaitPercent = 20
 	// A mix whose last bundle missed the timeout gets this share until a bundle is in time again.
 	missedAllowancePercent = 12
+	// A distant mix is one round trip late in every slot, so its allowances are at least this share of that round trip.
+	roundTripAllowancePercent = 125
 )
 
 // bundleRecord is what a mix remembers of another's bundles.
@@ -67,7 +70,7 @@ func (m *Mixer) getStragglerDeadline(
 		record := m.bundleRecords.Get(id)
 		wait := m.getBatchTimeout() - record.debt
 		if m.hasShortAllowance(id, slot) {
-			wait = m.getReplyDrain() * missedAllowancePercent / 100
+			wait = m.computeAllowance(id, missedAllowancePercent)
 		}
 		if m.isLoneAndUnheard(batch, id) {
 			wait = min(wait, m.getBriefWait()+m.getReplyDrain()-m.getParameters().ReplyDrain)
@@ -180,9 +183,19 @@ func (m *Mixer) findHonestSenderTime(batch *replyBatch) time.Time {
 	return time.Time{}
 }
 
+// computeAllowance returns drainPercent of the reply drain, or more for a distant mix whose round trip does not exclude it.
+func (m *Mixer) computeAllowance(id chain.ValidatorID, drainPercent time.Duration) time.Duration {
+	allowance := m.getReplyDrain() * drainPercent / 100
+	if m.config.Links == nil {
+		return allowance
+	}
+	roundTrip := min(m.config.Links.GetRTT(id), peerwatch.MaxRoundTrip)
+	return min(max(allowance, roundTrip*roundTripAllowancePercent/100), m.getBatchTimeout())
+}
+
 // chargeWait ends the wait for the bundle of id.
 func (m *Mixer) chargeWait(now time.Time, batch *replyBatch, id chain.ValidatorID) {
-	record, allowance := m.bundleRecords.Get(id), m.getReplyDrain()*stragglerAllowancePercent/100
+	record, allowance := m.bundleRecords.Get(id), m.computeAllowance(id, stragglerAllowancePercent)
 	if batch.stragglers.Has(id) {
 		record.debt += now.Sub(batch.stragglersSince)
 	}

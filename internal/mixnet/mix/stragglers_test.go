@@ -16,9 +16,23 @@ import (
 func measureBundleDelay(
 	t *testing.T, late chain.ValidatorID, getDelay func(slot uint32) time.Duration,
 ) (added time.Duration, answerCount int) {
+	return measureDistantBundleDelay(t, late, 0, getDelay)
+}
+
+// measureDistantBundleDelay is measureBundleDelay for a validator whose round trips are longer by extraRoundTrip.
+func measureDistantBundleDelay(
+	t *testing.T, late chain.ValidatorID, extraRoundTrip time.Duration, getDelay func(slot uint32) time.Duration,
+) (added time.Duration, answerCount int) {
 	const firstSlot, warmUpSlots, slotCount = 2, 3, 12
 	synctest.Test(t, func(t *testing.T) {
 		network := startNetwork(t, 12, chain.ScheduleSlotted, nil)
+		if extraRoundTrip > 0 {
+			network.extraRoundTrips = map[chain.ValidatorID]time.Duration{late: extraRoundTrip}
+			network.silentSince = map[chain.ValidatorID]time.Time{}
+			for id := range chain.ValidatorID(12) {
+				network.startMixer(id)
+			}
+		}
 		network.getExtraDelay = func(sent sentMessage) time.Duration {
 			if replies, isReplies := sent.content.(message.Replies); isReplies && sent.from == late {
 				return getDelay(replies.Label.Slot)
@@ -119,6 +133,35 @@ func TestRepliesOfOneSlowMixAreNotLost(t *testing.T) {
 		getDelay := func(slot uint32) time.Duration { return 70*millisecond + time.Duration(slot*3%7)*100*millisecond }
 		if _, answerCount := measureBundleDelay(t, slow, getDelay); answerCount != 12 {
 			t.Errorf("%d of 12 payments through validator %d were answered", answerCount, slow)
+		}
+	}
+}
+
+// A round trip of up to 0.8 s excludes no mix, and makes its bundles that much later than the others.
+func TestRepliesOfADistantMixAreNotLost(t *testing.T) {
+	for _, distant := range []chain.ValidatorID{middleID, exitID} {
+		for _, roundTrip := range []time.Duration{600 * millisecond, 750 * millisecond} {
+			for _, missedSlot := range []uint32{0, 2} {
+				_, answerCount := measureDistantBundleDelay(t, distant, roundTrip, func(slot uint32) time.Duration {
+					if slot == missedSlot {
+						return time.Hour
+					}
+					return roundTrip
+				})
+				if answerCount != 12 {
+					t.Errorf("round trip %v, missed slot %d: %d of 12 payments through validator %d were answered",
+						roundTrip, missedSlot, answerCount, distant)
+				}
+			}
+		}
+	}
+}
+
+func TestMixThatInflatesItsRoundTripAddsABoundedDelay(t *testing.T) {
+	for _, faulty := range []chain.ValidatorID{middleID, exitID} {
+		added, _ := measureDistantBundleDelay(t, faulty, time.Minute, func(uint32) time.Duration { return time.Hour })
+		if added > 1050*millisecond {
+			t.Errorf("validator %d adds %v to each slot, expected at most 1.05 s", faulty, added)
 		}
 	}
 }

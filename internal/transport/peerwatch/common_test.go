@@ -18,7 +18,7 @@ func TestOverloadedLayerKeepsItsMembers(t *testing.T) {
 		if isExcluded {
 			expected = degraded
 		}
-		if actual := removeCommonFaults(roster, degraded, chain.Bitmap{}); actual != expected {
+		if actual := removeCommonFaults(roster, degraded, chain.Bitmap{}, chain.Bitmap{}); actual != expected {
 			t.Errorf("with %d of 20 entries degraded, %v are suspected, expected %v", entryCount, actual, expected)
 		}
 	}
@@ -41,6 +41,20 @@ func TestLastRunningMemberOfALayerStaysInUse(t *testing.T) {
 				t.Errorf("step %d: the slow exit has the condition %q, and the suspects are %v; expected it among them: %v",
 					step, verdict.Conditions[exits[0]], slices.Collect(verdict.GetSuspects().All()), expected)
 			}
+		}
+	})
+}
+
+func TestDeafMemberStaysSuspectedBesideADegradedOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes := startNodes(t, make([]time.Duration, 6)...)
+		exits, observer := nodes[0].roster.Layer(chain.LayerExit), nodes[nodes[0].roster.Layer(chain.LayerEntry)[0]]
+		time.Sleep(20 * time.Second)
+		nodes[exits[0]].extraDelay.Store(int64(time.Second))
+		nodes[exits[1]].isDeaf.Store(true)
+		time.Sleep(40 * time.Second)
+		if suspects := slices.Collect(observer.listSuspects().All()); !slices.Equal(suspects, exits[1:]) {
+			t.Errorf("the suspects are %v, expected only the deaf exit %d", suspects, exits[1])
 		}
 	})
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/bilvana/mixledger/internal/chain/chaintest"
 )
 
 // Validator 0 is cut off once, from just before the heartbeats. Faulty validators could use its signature of any suspect.
@@ -26,4 +28,31 @@ func TestOwnOutageMakesNoPeerASuspect(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A report that omits an excluded member counts towards its return.
+func TestOwnOutageKeepsOnlyTheExcludedSuspects(t *testing.T) {
+	const step = 50 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		nodes, dead := startNodes(t, make([]time.Duration, 7)...), chaintest.NewBitmap(5)
+		time.Sleep(10 * time.Second)
+		nodes[5].down.Store(true)
+		nodes[0].SetExcluded(dead)
+		time.Sleep(25420 * time.Millisecond)
+		hadFaultyLink := false
+		for elapsed := time.Duration(0); elapsed < time.Minute; elapsed += step {
+			isCutOff := elapsed%(25*time.Second) < 2*time.Second
+			nodes[0].down.Store(isCutOff)
+			nodes[0].isDeaf.Store(isCutOff)
+			time.Sleep(step)
+			verdict := nodes[0].GetVerdict()
+			hadFaultyLink = hadFaultyLink || verdict.HasFaultyLink
+			if suspects := verdict.GetSuspects(); suspects != dead {
+				t.Fatalf("%d suspects %v after the first outage, expected only the dead member", suspects.Count(), elapsed)
+			}
+		}
+		if !hadFaultyLink {
+			t.Error("the outages did not fail the link test")
+		}
+	})
 }

@@ -39,7 +39,8 @@ type Verdict struct {
 	// Conditions is indexed by ID. It includes this validator, and conditions that are too common to exclude for.
 	Conditions [chain.MaxValidators]Condition
 	// HasFaultyLink means that this validator's own link fails its test, or failed during the last heartbeats. Both sets
-	// are then empty, since any peer could seem to fail, and such a report would support whatever faulty validators claim.
+	// then hold no live member, since any peer could seem to fail, and such a report would support whatever faulty validators
+	// claim. They keep the excluded members that fail, since a report without them would count towards their return.
 	HasFaultyLink bool
 }
 
@@ -141,7 +142,18 @@ func (w *Watcher) GetVerdict() *Verdict {
 	return w.buildVerdict()
 }
 
+// SetExcluded sets the members that are not in the live set.
+func (w *Watcher) SetExcluded(excluded chain.Bitmap) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if excluded != w.excluded {
+		w.excluded = excluded
+		w.config.OnChange()
+	}
+}
+
 func (w *Watcher) buildVerdict() *Verdict {
+	var deaf chain.Bitmap
 	verdict := &Verdict{HasFaultyLink: w.link.isFaulty()}
 	for id := range w.listPeers().All() {
 		verdict.Conditions[id] = w.conditions[id]
@@ -149,6 +161,9 @@ func (w *Watcher) buildVerdict() *Verdict {
 		case Healthy:
 		case Silent, NotReady:
 			verdict.Unavailable.Set(id)
+		case Deaf:
+			deaf.Set(id)
+			fallthrough
 		default:
 			verdict.Degraded.Set(id)
 		}
@@ -159,17 +174,18 @@ func (w *Watcher) buildVerdict() *Verdict {
 			verdict.Conditions[w.self] = Lagging
 		}
 	}
-	verdict.Degraded = removeCommonFaults(w.roster, verdict.Degraded, verdict.Unavailable)
+	verdict.Degraded = removeCommonFaults(w.roster, verdict.Degraded, verdict.Unavailable, deaf)
 	if verdict.HasFaultyLink {
-		verdict.Unavailable, verdict.Degraded = chain.Bitmap{}, chain.Bitmap{}
+		verdict.Unavailable, verdict.Degraded = verdict.Unavailable.Intersect(w.excluded), verdict.Degraded.Intersect(w.excluded)
 	}
 	return verdict
 }
 
 // removeCommonFaults returns degraded without the members whose fault most of the stake, or over a third of their
 // layer, shares. Its cause is then probably the load, and excluding them would overload the rest. It also omits
-// those of a layer without a healthy member, since routes would otherwise use its unavailable ones as well.
-func removeCommonFaults(roster *chain.Roster, degraded, unavailable chain.Bitmap) chain.Bitmap {
+// those of a layer without a healthy member, since routes would otherwise use its unavailable ones as well. Of those, the
+// deaf ones stay while another receives.
+func removeCommonFaults(roster *chain.Roster, degraded, unavailable, deaf chain.Bitmap) chain.Bitmap {
 	const minCommonCount = 5 // Fewer faults can coincide.
 	if 2*roster.SumStake(degraded) > roster.TotalStake() {
 		return chain.Bitmap{}
@@ -177,8 +193,11 @@ func removeCommonFaults(roster *chain.Roster, degraded, unavailable chain.Bitmap
 	for layer := chain.LayerEntry; layer <= chain.LayerExit; layer++ {
 		members := roster.GetLayerSet(layer)
 		count := degraded.Intersect(members).Count()
-		if count >= minCommonCount && 3*count > members.Count() || count == members.Subtract(unavailable).Count() {
+		switch running := members.Subtract(unavailable); {
+		case count >= minCommonCount && 3*count > members.Count(), running.Subtract(deaf) == chain.Bitmap{}:
 			degraded = degraded.Subtract(members)
+		case count == running.Count():
+			degraded = degraded.Subtract(running.Subtract(deaf))
 		}
 	}
 	return degraded

@@ -21,7 +21,11 @@ import (
 )
 
 const (
-	maxRoundTrip = time.Second
+	// MaxRoundTrip is the longest round trip of a member that is not suspected. A more distant exit's hand-off would miss
+	// the builders' grace period.
+	MaxRoundTrip = 800 * time.Millisecond
+	// maxSampleRoundTrip is the longest round trip that gives a sample of the peer's clock.
+	maxSampleRoundTrip = time.Second
 	// One peer can request an answer every minAnswerInterval, but after answerBurst only answersPerSlot.
 	minAnswerInterval           = 200 * time.Millisecond
 	answerBurst, answersPerSlot = 4, 10
@@ -126,6 +130,7 @@ type Watcher struct {
 
 	mutex      sync.Mutex
 	roster     *chain.Roster
+	excluded   chain.Bitmap
 	self       chain.ValidatorID
 	peers      []peer
 	conditions [chain.MaxValidators]Condition
@@ -226,12 +231,14 @@ func (w *Watcher) recordEcho(now time.Time, sender *peer, received heartbeat, re
 	clock := w.config.Clock
 	sender.echoedAt = gridtimer.Latest(sender.echoedAt, requestedAt)
 	sender.isDeaf = sender.isDeaf && !w.hasRecentEcho(sender)
-	offset, isPrompt := received.measureOffset(clock.ToSteady(requestedAt).UnixNano(), clock.ToSteady(now).UnixNano())
-	sender.hasSlowRoundTrip = !isPrompt
-	if !isPrompt {
+	requestedNs, arrivedNs := clock.ToSteady(requestedAt).UnixNano(), clock.ToSteady(now).UnixNano()
+	offset, hasSample := received.measureOffset(requestedNs, arrivedNs)
+	sender.hasSlowRoundTrip = !hasSample || received.measureRoundTrip(requestedNs, arrivedNs) > MaxRoundTrip
+	sender.isDelayed = sender.isDelayed && sender.hasSlowRoundTrip
+	if !hasSample {
 		return
 	}
-	sender.offset, sender.measuredAt, sender.isDelayed = offset, now, false
+	sender.offset, sender.measuredAt = offset, now
 	if !clock.IsSynchronized() {
 		w.updateOffset(now)
 	}

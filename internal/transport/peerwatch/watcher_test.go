@@ -389,7 +389,7 @@ func TestRequestsTo960SlowPeersHaveABoundedRate(t *testing.T) {
 		network := chaintest.NewNetwork(t, validatorCount, chain.GetDefaultParameters(""))
 		var watcher *Watcher
 		var requestCount, roundTrip atomic.Int64
-		roundTrip.Store(int64(2 * maxRoundTrip))
+		roundTrip.Store(int64(2 * maxSampleRoundTrip))
 		clock := NewClock(time.Now)
 		watcher = New(Config{
 			Genesis: network.Genesis, Clock: clock, VoteKey: network.Genesis.Members[0].VoteKey, Links: new(answeringLinks),
