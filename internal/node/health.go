@@ -39,6 +39,8 @@ type MemberStatus struct {
 	// LacksLinkTo names a voter without a link to the member, or is empty. It and PortClosed are members' claims.
 	LacksLinkTo string `json:"lacks_link_to,omitempty"`
 	PortClosed  bool   `json:"port_closed,omitempty"`
+	// LacksLinkToLayer is an adjacent layer with mixes, none of which has a link to the member by their claims, or 0.
+	LacksLinkToLayer uint8 `json:"lacks_link_to_layer,omitempty"`
 }
 
 // listNames returns the names of the members in state.
@@ -87,7 +89,7 @@ func (s *Status) findStopObstacle() string {
 		if member.State == MemberVoting {
 			otherStake += member.Stake
 		}
-		hasOtherMix = hasOtherMix || member.Layer == s.Layer && member.isMixing()
+		hasOtherMix = hasOtherMix || member.Layer == s.Layer && member.isMixing() && member.LacksLinkToLayer == 0
 	}
 	switch {
 	case s.HandoverPending:

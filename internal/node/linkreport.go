@@ -113,6 +113,7 @@ func applyLinkReports(members []MemberStatus, reports []linkReport) {
 			voters[member.ID] = member
 		}
 	}
+	markUnlinkedMixes(members, reports)
 	broken := make([]chain.Bitmap, len(reports))
 	var affected chain.Bitmap
 	for id := range voters {
@@ -131,6 +132,30 @@ func applyLinkReports(members []MemberStatus, reports []linkReport) {
 		for peer := range broken[id].Intersect(affected).All() {
 			voters[id].State, voters[id].LacksLinkTo = MemberDegraded, voters[peer].Name
 			affected.Clear(id)
+		}
+	}
+}
+
+// markUnlinkedMixes sets LacksLinkToLayer.
+func markUnlinkedMixes(members []MemberStatus, reports []linkReport) {
+	var mixes [chain.LayerCount + 2]chain.Bitmap // by layer, with an empty one at each end
+	for _, member := range members {
+		if member.isMixing() {
+			mixes[member.Layer].Set(member.ID)
+		}
+	}
+	for index := range members {
+		member := &members[index]
+		for _, layer := range []uint8{member.Layer - 1, member.Layer + 1} {
+			isLinked := mixes[layer] == chain.Bitmap{}
+			for peer := range mixes[layer].Subtract(reports[member.ID].unreachable).All() {
+				if isLinked = !reports[peer].unreachable.Has(member.ID); isLinked {
+					break
+				}
+			}
+			if !isLinked {
+				member.LacksLinkToLayer = layer
+			}
 		}
 	}
 }

@@ -31,6 +31,31 @@ func TestSafeToStopUsesThePeersLinksAndPorts(t *testing.T) {
 	}
 }
 
+// Validators 3 and 4 are the middles, and 5 and 6 the exits. Validator 0 alone is a quorum.
+func TestLastMiddleWithALinkToTheExitsIsNotSafeToStop(t *testing.T) {
+	for name, c := range map[string]struct {
+		unreachable map[int]chain.Bitmap
+		mayStop     bool
+	}{
+		"one exit is linked":     {map[int]chain.Bitmap{4: chaintest.NewBitmap(5)}, true},
+		"the middle reports it":  {map[int]chain.Bitmap{4: chaintest.NewBitmap(5, 6)}, false},
+		"the exits report it":    {map[int]chain.Bitmap{5: chaintest.NewBitmap(4), 6: chaintest.NewBitmap(4)}, false},
+		"no entry is linked":     {map[int]chain.Bitmap{4: chaintest.NewBitmap(0, 1, 2)}, false},
+		"the own link is broken": {map[int]chain.Bitmap{3: chaintest.NewBitmap(5, 6)}, true},
+	} {
+		status, reports := Status{Name: "3", Layer: chain.LayerMiddle, TotalStake: 106}, make([]linkReport, 7)
+		for id, layer := range []uint8{1, 1, 1, 2, 2, 3, 3} {
+			status.Members = append(status.Members,
+				MemberStatus{ID: chain.ValidatorID(id), Name: fmt.Sprint(id), Stake: 1, Layer: layer, State: MemberVoting, Live: true})
+			reports[id].unreachable = c.unreachable[id]
+		}
+		status.Members[0].Stake = 100
+		if applyLinkReports(status.Members, reports); status.MayStop() != c.mayStop {
+			t.Errorf("%s: MayStop is %v", name, status.MayStop())
+		}
+	}
+}
+
 func TestMemberThatHasNotReachedItsAdmissionIsNotSafeToStop(t *testing.T) {
 	for _, isMember := range []bool{false, true} {
 		if status := (Status{LatestRosterEpoch: 1, isInLatestRoster: isMember}); status.MayStop() == isMember {
