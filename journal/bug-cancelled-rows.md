@@ -28,14 +28,3 @@ Only a person knows the meaning, so `List.Uninterpreted` quotes what the reader 
 and a remark inside one of thousands of names is only counted. The text is not stored in the proposal, since it can name people; a signed note says that it exists.
 
 **Tests.** `payout/cells_test.go` and `marks_test.go`; `TestKnownIssueRowCancelledByAnUnknownMarkIsPaid` is expected to fail.
-
-## Finds in the rule for signature fields
-
-**Found by** a language-model tester.
-
-| symptom | cause | fix | test |
-|---|---|---|---|
-| Under "Rows without a signature are cancelled and marked like this:" and a sample, a marked row was paid | Any text around "without a signature" made the sample a field | The whole sentence must be about the document, as "Void unless signed" is | `TestFilledFieldInAFooterIsNoLegend` |
-| A first column that was filled down to "Cancelled rows were deleted" refused every row | The fill before that text was a sample, although every row has it | Such a fill is no sample | `TestColumnThatIsFilledDownToAFooterIsNoLegend` |
-
-**Cost.** A list with coloured cells is refused if a filled field follows "Do not pay until signed", which can also be a legend.

@@ -43,21 +43,3 @@ food parcel. The reader treats "50 X each" and "50 Y each" alike, so it pays the
 **Cost.** "Unit: 1000 USD per household" is refused also where it is a rate, and "Paid in digital currency" needs the header `amount (USD)`.
 
 **Tests.** `TestScaleBeforeACurrencyOrAnUnnamedCurrencyIsRefused` and `TestFrenchMarchIsNoScale`.
-
-## Finds in the rules for unnamed currencies and units
-
-**Found by** a language-model tester, with 221 workbooks.
-
-| symptom | cause | fix |
-|---|---|---|
-| "Paid in local currency at 130 per USD" and "the same currency (Kenyan)" were paid in USD | Any name in the row decided, and only four words qualified "the same" | The name must be attached to the phrase, or follow "Paid in" or "Amounts in". Brackets and colons qualify |
-| A sheet named "Local currency" was paid | Sheet names were searched only for names | They get both searches |
-| "Figures in 10,000 USD", "Unit: 10k USD" and "Unit: 1000 dollars" before another cell were paid unscaled | "In" had its own pattern, only a row's first field counted, and the label ran into the next cell | One pattern serves every field, and a label also ends at a cell or bracket |
-| "Somalia" above "Currency conversion does not apply", "Unit: 10 USD/person" and "local currency (USD), 1 household = 5 members" were refused | A phrase crossed a line, a slash was no rate, and any equation was an exchange rate | All three are accepted |
-
-**Cost.** A row with "local currency" and an unrelated amount in USD needs the header `amount (USD)`.
-
-**Still outside the vocabulary,** as in the open issue above: "Kenyan money", "Monnaie kényane", "DRC currency", "Unit: 1,00,000 USD" and "Unit: 1/100 USD" are only quoted.
-"Somalia currency conversion: none" and "Housing unit: 10, USD" are refused.
-
-**Tests.** `TestOwnCurrencyOverridesAnUnnamedOneOnlyIfItIsAttached`, `TestUnnamedCurrencyInASheetNameIsRefused` and `TestPowerOfTenIsAScaleInEveryUnitField`.

@@ -41,7 +41,7 @@ Each `bug-*.md` has the reasons. docs/performance.md has the alternating runs of
 
 ## Files
 
-- More files are refused, each with its row and remedy, among them lists with highlighted rows, or with "local currency" in a title. Checking or approving a list prints excerpts of its other columns, which can be names. The program has 100 kB of currency names. No change to latency or to data on the wire.
+- More files are refused, each with its row and remedy, among them lists with highlighted rows, or with a word for currency or "Unit: 10 USD" in a title. Checking or approving a list prints excerpts of its other columns, which can be names. The program has 100 kB of currency names. No change to latency or to data on the wire.
 - Some clean titles and footers are refused by mistake; the README lists them.
 - `payout check` of 600,000 CSV rows takes 2.3 to 2.4 s, up from 1.1 to 1.6 s (three alternating runs on two threads, load average 32).
 

@@ -41,6 +41,8 @@ type unitFinder struct {
 	unmapped      []unmappedColumn
 	mentions      []mention
 	stated        map[string]*statedUnit // by joined spellings
+	// sheetMentionCount is the number of leading mentions that are in the worksheet's name.
+	sheetMentionCount int
 }
 
 func newUnitFinder(layout *layout, options Options) unitFinder {
@@ -50,6 +52,7 @@ func newUnitFinder(layout *layout, options Options) unitFinder {
 	}
 	finder.addMentions(layout.headerRow, layout.table.Name, options.Currency)
 	finder.addUnnamedCurrency(layout.headerRow, layout.table.Name, options.Currency)
+	finder.sheetMentionCount = len(finder.mentions)
 	for index, name := range layout.names {
 		finder.unmapped[index].hasOtherValue = properNameHeader.MatchString(normalizeName(name))
 	}
@@ -211,13 +214,16 @@ func (r *listReader) checkUnits(payments []record) {
 		}
 	}
 	refusedRows := make(map[int]bool)
-	for _, other := range mentions {
+	for index, other := range mentions {
 		mayBeOther := func(unit *statedUnit) bool {
 			return !slices.ContainsFunc(unit.spellings, func(text string) bool { return !amount.CanBeOneCurrency(text, other.unit) })
 		}
 		if !refusedRows[other.row] && !currency.HasUnit(other.unit) && (other.isDeclaration || slices.ContainsFunc(units, mayBeOther)) {
 			refusedRows[other.row] = true
 			remedy := "delete that text"
+			if index < r.units.sheetMentionCount {
+				remedy = "rename the worksheet"
+			}
 			if !other.isDeclaration {
 				remedy += fmt.Sprintf(`, or name the column "amount (%s)"`, currency.Code)
 			}

@@ -43,23 +43,9 @@ func (r *listReader) collectTrailingRow(row sheet.Row) {
 	} else if len(r.trailingRows) < maxFooterRows {
 		cells := slices.DeleteFunc(slices.Clone(row.Cells), isBlank)
 		r.trailingRows = append(r.trailingRows, sheet.Row{
-			Number: row.Number, Cells: cells[:min(len(cells), maxFooterCells)], EmptyFills: compactEmptyFills(row),
+			Number: row.Number, Cells: cells[:min(len(cells), maxFooterCells)], EmptyFills: slices.Clone(row.EmptyFills),
 		})
 	}
-}
-
-// compactEmptyFills returns the EmptyFills of row, each with the index that the next cell has once blank cells are deleted.
-func compactEmptyFills(row sheet.Row) (fills []sheet.EmptyFill) {
-	column, cellCount := 0, 0
-	for _, empty := range row.EmptyFills {
-		for ; column < min(empty.Column, len(row.Cells)); column++ {
-			if !isBlank(row.Cells[column]) {
-				cellCount++
-			}
-		}
-		fills = append(fills, sheet.EmptyFill{Column: cellCount, Fill: empty.Fill})
-	}
-	return fills
 }
 
 func getFooterHints(row sheet.Row) (hints footerHints) {

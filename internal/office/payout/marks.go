@@ -15,12 +15,7 @@ import (
 
 var (
 	legendSubject = regexp.MustCompile(`(?:^|\PL)(?:` + cancellationWords + `)(?:\PL|$)`)
-	legendStart   = regexp.MustCompile(`^(?:` + cancellationWords + `)(?:\PL|$)`)
 	legendColour  = regexp.MustCompile(`(?i)\b(?:colou?r|highlight|shad|red\b|yellow|gr[ae]y|green|blue|orange|pink|rouge|jaune|gris|roj[oa]|amarill)|أحمر`)
-	// fieldPrompt matches a whole last sentence that asks for a signature or a date of the document in the cells after it.
-	fieldPrompt = regexp.MustCompile(`(?i)(?:^|[.;] )(?:(?:(?:this |the )?(?:list|form|sheet|document) (?:is )?)?(?:void|invalid|not valid) (?:unless|if|until|without) ` +
-		`(?:not |a |the )?(?:un)?(?:signed|signature|stamp(?:ed)?)(?: (?:and|or) (?:a )?(?:signed|signature|stamp(?:ed)?|dated?))?(?: by(?: \pL+){1,3})?[.:]?|` +
-		`(?:signature|signed(?: by)?|(?:approved|checked|prepared) by|stamp|date) ?:?)\s*$`)
 )
 
 // rowColours holds the colours of a row's account and amount.
@@ -48,16 +43,13 @@ type markFinder struct {
 	legendRowsByFont map[sheet.Colour]int
 	// legendRowsBySample holds the rows that say so if the fill of one of their empty cells distinguishes a payment.
 	legendRowsBySample map[sheet.Colour]int
-	// legendRowsByLeadingSample holds the rows that say so unless all payments have the fill in that column.
-	legendRowsByLeadingSample map[colourMark]int
-	// lastSampleRow is the greatest row in legendRowsBySample whose sample is no field to fill in, or 0.
+	// lastSampleRow is the greatest row in legendRowsBySample, or 0.
 	lastSampleRow int
 }
 
 func newMarkFinder(layout *layout) markFinder {
 	finder := markFinder{
 		rowsByMark: make(map[colourMark][]int), legendRowsByFont: make(map[sheet.Colour]int), legendRowsBySample: make(map[sheet.Colour]int),
-		legendRowsByLeadingSample: make(map[colourMark]int),
 	}
 	for _, name := range layout.names {
 		finder.isFlagColumn = append(finder.isFlagColumn, cancellationHeader.MatchString(foldRemark(normalizeName(name))))
@@ -71,42 +63,18 @@ func (f *markFinder) collectLegend(row sheet.Row, text string) {
 	if !legendSubject.MatchString(foldRemark(text)) {
 		return
 	}
-	label := strings.Trim(foldRemark(text), " =:,")
-	isSampleLabel := len(row.EmptyFills) > 0 && cancellationHeader.MatchString(label)
-	startsLegend, textColumn := legendStart.MatchString(label), slices.IndexFunc(row.Cells, func(cell sheet.Cell) bool { return !isBlank(cell) })
+	isSampleLabel := len(row.EmptyFills) > 0 && cancellationHeader.MatchString(strings.Trim(foldRemark(text), " =:,"))
 	if isSampleLabel || legendColour.MatchString(text) || slices.ContainsFunc(row.Cells, func(cell sheet.Cell) bool { return cell.Colours.Fill != 0 }) {
 		f.legendRow = row.Number
 	}
 	for _, empty := range row.EmptyFills {
-		f.legendRowsBySample[empty.Fill] = row.Number
-		if startsLegend && empty.Column <= textColumn {
-			f.legendRowsByLeadingSample[colourMark{empty.Column, sheet.Colours{Fill: empty.Fill}}] = row.Number
-		}
-	}
-	if hasColourSample(row) {
-		f.lastSampleRow = max(f.lastSampleRow, row.Number)
+		f.legendRowsBySample[empty.Fill], f.lastSampleRow = row.Number, max(f.lastSampleRow, row.Number)
 	}
 	for _, cell := range row.Cells {
 		if cell.Colours.Font != 0 {
 			f.legendRowsByFont[cell.Colours.Font] = row.Number
 		}
 	}
-}
-
-// hasColourSample reports whether row has an empty filled cell whose nearest text to the left is no fieldPrompt.
-func hasColourSample(row sheet.Row) bool {
-	column, isField := 0, false
-	for _, empty := range row.EmptyFills {
-		for ; column < min(empty.Column, len(row.Cells)); column++ {
-			if cell := row.Cells[column]; !isBlank(cell) {
-				isField = fieldPrompt.MatchString(cell.Value)
-			}
-		}
-		if !isField {
-			return true
-		}
-	}
-	return false
 }
 
 // collectColours takes the colours that row shows in column, which is not that of the account or the amount. A red is a
@@ -181,20 +149,14 @@ func (r *listReader) checkColours(payments []record) {
 			r.marks.legendRowsBySample[colours[0].Fill], r.marks.legendRowsBySample[colours[1].Fill])
 	}
 	// A mark that every row has distinguishes none.
-	rowCountsByFill := make(map[colourMark]int)
-	for mark, rows := range r.marks.rowsByMark {
-		rowCountsByFill[colourMark{mark.column, sheet.Colours{Fill: mark.colours.Fill}}] += len(rows)
-	}
-	for sample, row := range r.marks.legendRowsByLeadingSample {
-		if rowCountsByFill[sample] < r.marks.rowCount {
-			r.marks.legendRow = max(r.marks.legendRow, row)
-		}
-	}
 	maps.DeleteFunc(r.marks.rowsByMark, func(_ colourMark, rows []int) bool { return len(rows) == r.marks.rowCount })
+	// Any fill that distinguishes rows may be the sample's, in another shade.
+	hasDistinctFill := len(usual) > 1
 	for mark := range r.marks.rowsByMark {
-		if mark.colours.Fill != 0 { // Its shade may differ from the sample's.
-			r.marks.legendRow = max(r.marks.legendRow, r.marks.lastSampleRow, r.marks.legendRowsBySample[mark.colours.Fill])
-		}
+		hasDistinctFill = hasDistinctFill || mark.colours.Fill != 0
+	}
+	if hasDistinctFill {
+		r.marks.legendRow = max(r.marks.legendRow, r.marks.lastSampleRow)
 	}
 	isMarked := make(map[int]bool)
 	if r.marks.legendRow != 0 {

@@ -19,6 +19,10 @@ const (
 	// scaleWords make an amount a multiple or a fraction of the currency.
 	scaleWords = `cents?|centimes|centavos|céntimos|pence|fils|piast(?:er|re)s|kobo|paisa|paise|(?:minor|smallest) units?|` +
 		`tens|hundreds|thousands?|millions?|lakhs?|milliers|millones|'?000'?s?|x ?10+|k`
+	// unitLabel and inLabel precede a multiplier, and groupedNumber captures one with any separators.
+	unitLabel     = `(?:units?|unités?|unidade?s?)(?: of measure| of| de)?[ _:=,(]*`
+	inLabel       = `(?:in|en|em)[ _:(]+`
+	groupedNumber = `((?:\d+(?:[,.'’/ ] ?\d+)*|ten|(?:one |a )?(?:hundred|thousand|million))(?: ?(?:` + scaleWords + `|mn?|['’]?s))?)(?: of| de)?`
 	// maxMentionTextSize bounds the text of one row that is searched for currencies.
 	maxMentionTextSize = 8192
 	// maxSurroundingTextSize bounds the text of all title and footer rows.
@@ -43,19 +47,14 @@ var (
 	scaleLink = regexp.MustCompile(`(?i)^\.?(?: (of|de|d['’]))? ?$`)
 	// phraseStart matches the text before a word that no number can precede.
 	phraseStart = regexp.MustCompile(`(?:^|[,;:]\s|\s[–-]\s)$`)
-	// unitField matches "Unit:", which can also introduce a department, and "in" before a power of ten.
-	unitField = regexp.MustCompile(`(?i)(?:^|\PL)(?:(?:units?|unité|unidade?)(?: of measure)?\s*[:=,][\s,]*|(?:in|en|em) (?:units of )?(1))`)
-	// powerOfTen matches a multiplier other than 1.
-	powerOfTen = regexp.MustCompile(`\b(?:1(?:0?(?:, ?|[.'’ ])?000|0+)+(?:[.,]00?)?|10*[kK]|0[.,]0*1)\b`)
-	// spelledMultiplier and attachedCode match the start of "ten thousand USD", and of "1000USD" and "USD1000".
-	spelledMultiplier = regexp.MustCompile(`(?i)^(?:10*|one|ten|(?:one )?hundred) (?:thousand|million) `)
-	attachedCode      = regexp.MustCompile(`^(?:([\d,.]+)([A-Z]{3})|([A-Z]{3})(\d))`)
-	// unitEnd matches the end of a unit that another cell or statement follows.
-	unitEnd = regexp.MustCompile(`, \pL|[)\]]`)
-	// plausibleRate matches a powerOfTen that can also be the amount of a row.
-	plausibleRate = regexp.MustCompile(`^100?(?:[.,]00)?$`)
-	// rateSuffix matches the text after an amount that is no unit, as in "100 USD per household".
-	rateSuffix = regexp.MustCompile(`(?i)^\s*(?:(?:per|(?:for )?each)\b|/ ?\pL)`)
+	// multiplier matches, in a result of maskTerms, a number that may scale the amounts, in its one group that is not
+	// empty: any beside a currency after "Unit" or "in", and 1000 or more without one. "in USD 8 January" has none.
+	multiplier = regexp.MustCompile(`(?i)(?:^|\PL)(?:` +
+		unitLabel + `(?:` + groupedNumber + `,?[ _]*` + maskedCurrency + `|` + maskedCurrency + ` ?` + groupedNumber + `)|` +
+		inLabel + `(?:` + groupedNumber + `[ _]*` + maskedCurrency + `|` + maskedCurrency + ` ?(1[0,.'’ ]*0)(?:s|\b))|` +
+		`(?:` + unitLabel + `|` + inLabel + `)(1[0,.'’ ]*000)['’]?s?(?:[);]|[,.] |\.?$))`)
+	// numberOne matches the only multiplier that is no scale.
+	numberOne = regexp.MustCompile(`^1(?:[.,]00?)?$`)
 	// frenchMarch matches a date whose month also spells millions of ARS.
 	frenchMarch = regexp.MustCompile(`^MARS 20\d\d\b`)
 	// properNameHeader matches the header of a column whose values, such as "Lira", name a location or a person.
@@ -171,17 +170,11 @@ func findDeclaredLabel(text string, network amount.Currency) string {
 // findScale returns the words of text that put the amounts in cents or thousands, or "".
 func findScale(text string, network amount.Currency) string {
 	text = amount.NormalizeDigits(text[:min(len(text), maxMentionTextSize)])
-	for _, span := range unitField.FindAllStringSubmatchIndex(text, -1) {
-		start := span[1]
-		if span[2] >= 0 {
-			start = span[2]
-		}
-		if unit := findMultipliedUnit(getContext(text, start), strings.HasSuffix(strings.ToLower(text[max(0, span[0]-len("per")):span[0]]), "per"), network); unit != "" {
-			return unit
-		}
+	terms := network.SplitTerms(text)
+	if phrase := findMultiplier(text, terms, network); phrase != "" {
+		return phrase
 	}
 	var previous amount.Term
-	terms := network.SplitTerms(text)
 	for index, term := range terms {
 		if word := text[term.Start:term.End]; amount.IsCode(word[1:]) && word[1:] == network.Code && strings.ContainsAny(word[:1], "kKmM") &&
 			!slices.Contains(wordLikeCodes, network.Code) && !frenchMarch.MatchString(getContext(text, term.Start)) {
@@ -193,7 +186,6 @@ func findScale(text string, network amount.Currency) string {
 			// In "Shillings thousand five hundred" and "Block (K)" the word is no unit.
 			isAlone := clauseEnd.MatchString(getContext(text, term.End))
 			switch word := strings.ToLower(text[term.Start:term.End]); {
-			case word == "tens" && strings.HasPrefix(text[term.End:], " and "): // "in tens and twenties" names banknotes.
 			case isAfterCurrency && (isAlone || previous.IsCurrency() && word != "thousand" && word != "k"):
 				return strings.TrimSpace(text[previous.Start : term.Start+len(match)])
 			case word != "k" && scaleMarker.MatchString(text[max(0, term.Start-maxContextSize):term.Start]):
@@ -209,17 +201,17 @@ func findScale(text string, network amount.Currency) string {
 	return ""
 }
 
-// findMultipliedUnit returns the power of ten and the currency with which text, the value of a unitField, starts, or "".
-// isPerUnit is set after "per unit:".
-func findMultipliedUnit(text string, isPerUnit bool, network amount.Currency) string {
-	text = attachedCode.ReplaceAllString(spelledMultiplier.ReplaceAllString(text, "1000 "), "$1$3 $2$4")
-	wholeLabel := findDeclaredLabel("currency: "+text, network)
-	for _, label := range []string{wholeLabel, unitEnd.Split(wholeLabel+" ", 2)[0]} {
-		// A multiplier of 1000 or more is a scale, whatever follows it.
-		multiplier := powerOfTen.FindString(label)
-		isRate := plausibleRate.MatchString(multiplier) && (isPerUnit || rateSuffix.MatchString(strings.TrimPrefix(text, strings.TrimSpace(label))))
-		if unit := strings.Trim(powerOfTen.ReplaceAllString(label, ""), " ."); multiplier != "" && !isRate && (amount.IsSpelling(unit) || network.HasUnit(unit)) {
-			return label
+// findMultiplier returns the first match of multiplier in text whose number is not 1, or "".
+func findMultiplier(text string, terms []amount.Term, network amount.Currency) string {
+	masked := maskTerms(text, terms, func(term amount.Term) string {
+		if term.IsCurrency() && (slices.Contains(term.Codes, network.Code) || isMention(text, term, network)) {
+			return currencyMask
+		}
+		return ""
+	})
+	for _, match := range multiplier.FindAllStringSubmatchIndex(masked, -1) {
+		if group := slices.DeleteFunc(match[2:], func(offset int) bool { return offset < 0 }); !numberOne.MatchString(text[group[0]:group[1]]) {
+			return strings.Trim(text[match[0]:match[1]], " ([),;.")
 		}
 	}
 	return ""

@@ -1,10 +1,9 @@
 package payout
 
-// A title can refer to a currency without its name. A word for currency alone is no evidence: "No currency conversion
-// applies" is a clean title.
+// A title can refer to a currency without its name, in more ways than a pattern can list. So every word for currency
+// counts as a foreign one, unless it is a part of a whole phrase that is known to select the network's or none.
 
 import (
-	"cmp"
 	"regexp"
 	"slices"
 	"strings"
@@ -12,77 +11,68 @@ import (
 	"github.com/bilvana/mixledger/internal/ledger/amount"
 )
 
-// wordSeparator matches white space or a hyphen between two words.
-const wordSeparator = `(?:[\s\pZ]+|\p{Pd})`
-
-var (
-	// relativeCurrency matches a reference to a currency by its country's relation to the reader.
-	relativeCurrency = regexp.MustCompile(`(?i)\b(?:local|national|domestic|foreign|host(?: country)?)` + wordSeparator + `curr(?:ency|encies)?\b|\bin [LF]CY\b|` +
-		`\b(?:monnaie|devise|moneda|moeda)s?` + wordSeparator + `(?:(?:loc|na[tc]ion)a(?:le?s?|is)|[ée]trang[èe]res?|extranjeras?|estrangeiras?|du pays)\b|` +
-		`(?:местн|национальн|иностранн|місцев|національн|іноземн)\pL+` + wordSeparator + `валют\pL|عملة` + wordSeparator + `(?:ال)?(?:محلية|[أا]جنبية)`)
-	// describedCurrency matches "in Somaliland currency". Its description is foreign unless it is known not to be.
-	describedCurrency = regexp.MustCompile(`(?i)\bin` + wordSeparator + `((?:\pL+` + wordSeparator + `){1,2})currenc(?:y|ies)\b`)
-	// neutralDescription matches, from the start of a describedCurrency, a phrase that selects no other currency.
-	neutralDescription = regexp.MustCompile(`(?i)^in (?:(?:(?:the |a )?(?:same|one|network)|a single|one single|single) currency|the currency (?:rate|exchange|conversion|market))`)
-	// comparison matches the text after "the same currency" that can select another one.
-	comparison = regexp.MustCompile(`(?i)^(?: (?:as|of|that|which|we|used)\b| ?[(:=]|(?:,| \p{Pd}) (?:the )?(?:local|national|domestic|foreign)\b)`)
-	// currencySuffix and currencyPrefix match the text after and before a country that refers to its currency.
-	currencySuffix = regexp.MustCompile(`(?i)^(?:['’]s?)?` + wordSeparator + `(?:(?:own|official) )?currenc(?:y|ies)\b`)
-	currencyPrefix = regexp.MustCompile(`(?i)\b(?:currency of (?:the )?|(?:monnaie|devise|moneda|moeda) (?:d[eu] (?:la )?|d[oa] |del )?)$`)
-	// currencyHeading matches a line that starts a new statement, as in "Somalia\nCurrency conversion does not apply".
-	currencyHeading = regexp.MustCompile(`\n\s*(Currency \pL)`)
-	// nameAfter and nameBefore match the name that a phrase has in "local currency (USD)" and "USD is the local currency".
-	nameAfter  = regexp.MustCompile(`^[\s,]*(?:[(:=\p{Pd}]|is )?[\s,]*([^\d(),;:=]+?) ?(?:[),;]|\. |\.?$)`)
-	nameBefore = regexp.MustCompile(`([^\s\d,;:(]+) (?:\(|is )(?:the )?$`)
-	// paymentStatement matches the name in "Paid in USD" at the start of a statement.
-	paymentStatement = regexp.MustCompile(`(?i)(?:^|[,;:.] )(?:all )?(?:(?:paid|payments?|payouts?|amounts?|figures|values|rows|transfers?)(?: are| is)?(?: paid| made)? in|` +
-		`(?:montants|paiements?|pagos?|montos) en|(?:` + currencyWords + `) ?:,?) ([^\d(),;:=]+?) ?(?:[(),;]|\. |\.?$)`)
+// In a result of maskTerms, these replace each byte of a currency and of a country.
+const (
+	currencyMask = "\x01"
+	countryMask  = "\x02"
 )
 
-// findUnnamedCurrency returns the words of text that may refer to a currency other than network, or "". The name of
-// network overrides them only if it is attached to them or to the amounts, and not as a budget or an exchange rate.
+const (
+	maskedCurrency = currencyMask + `+`
+	maskedCountry  = countryMask + `+`
+	// neutralSentences select no currency, or that of the network's country.
+	neutralSentences = `(?:all )?(?:(?:rows|amounts|payments) )?(?:are )?(?:paid )?(?:in )?(?:the )?` +
+		`(?:(?:same|one|network|` + maskedCurrency + `|` + maskedCountry + `(?:['’]s)?) currency(?: only)?|(?:` + currencyWords + `) (?:of|d[eoau]) ` + maskedCountry + `)|` +
+		`no currency conversion(?: applies)?|currency conversion does not apply|(?:(?:transfert|paiement)s? )?(?:en )?monnaie électronique`
+)
+
+var (
+	// currencyNoun matches a word for currency, in its one group that is not empty.
+	currencyNoun = regexp.MustCompile(`(?i)(currenc(?:y|ies)|währung|валют|para birim)|\pL[ _\p{Pd}]+(curr)\b|` +
+		`(?:^|\PL)([clf]cy|(?:devise|monnaie|moneda|moeda)s?|valuta|و?(?:ب?ال|لل|ب)?(?:عملة|عملات))(?:\PL|$)`)
+	// exemptPhrase matches a word for currency that only the network's follows in its clause, an empty field, or one of
+	// neutralSentences at the end of the text, where nothing can qualify it.
+	exemptPhrase = regexp.MustCompile(`(?i)(?:` + currencyWords + `)(?: code| locale?)?(?: ?[:=(][, |]*| is )` + maskedCurrency + `(?: \(` + maskedCurrency + `\))? ?(?:[),;.|]|$)|` +
+		`(?:^|, )(?:payout |payment |transfer )?(?:` + currencyWords + `)(?: code)?(?: ?:$|[ ,–-]+` + maskedCurrency + `(?:, |$))|^(?:` + currencyWords + `)$|` +
+		`(?:^|\||[,;.:] | [–-] )(?:` + neutralSentences + `)\.?$`)
+	// fieldStart matches the text before the word for currency in a currencyField that starts a cell or a sentence.
+	fieldStart = regexp.MustCompile(`(?i)(?:^|[,;.] | [–-] )(?:payout |payment |transfer )?$`)
+	// leadingWords and trailingWords match the context that a problem quotes.
+	leadingWords, trailingWords = regexp.MustCompile(`(?:[\pL'’]+[ _|-]){0,2}\pL*$`), regexp.MustCompile(`^\pL*(?: \pL+){0,2}`)
+)
+
+// maskTerms fills each term of text with the byte that selectMask returns for it, unless that is "". Offsets are preserved.
+func maskTerms(text string, terms []amount.Term, selectMask func(amount.Term) string) string {
+	masked := []byte(text)
+	for _, term := range terms {
+		copy(masked[term.Start:], strings.Repeat(selectMask(term), term.End-term.Start))
+	}
+	return string(masked)
+}
+
+// findUnnamedCurrency returns the words of text that may refer to a currency other than network, or "".
 func findUnnamedCurrency(text string, network amount.Currency) string {
-	if network.Code == "" {
+	text = amount.NormalizeDigits(strings.ReplaceAll(text[:min(len(text), maxMentionTextSize)], "\n", "|"))
+	if network.Code == "" || !currencyNoun.MatchString(text) {
 		return ""
 	}
-	lines, text := amount.NormalizeDigits(currencyHeading.ReplaceAllString(text, ". $1")), amount.NormalizeDigits(text)
-	isOwnName := func(match []string) bool { return match != nil && network.HasUnit(match[1]) }
-	if slices.ContainsFunc(paymentStatement.FindAllStringSubmatch(text, -1), isOwnName) {
-		return ""
-	}
-	findUnnamed := func(text string, spans [][]int) string {
-		for _, span := range spans {
-			before, after := text[max(0, span[0]-maxContextSize):span[0]], getContext(text, span[1])
-			if !isOwnName(nameAfter.FindStringSubmatch(after)) && !isOwnName(nameBefore.FindStringSubmatch(before)) {
-				return text[span[0]:span[1]]
-			}
+	exemptSpans := exemptPhrase.FindAllStringIndex(maskTerms(text, network.SplitTerms(text), func(term amount.Term) string {
+		switch {
+		case term.Kind == amount.TermQualifier && slices.Contains(term.Codes, network.Code):
+			return countryMask
+		case term.IsCurrency() && slices.Equal(term.Codes, []string{network.Code}):
+			return currencyMask
 		}
 		return ""
-	}
-	return cmp.Or(findUnnamed(text, relativeCurrency.FindAllStringIndex(text, -1)),
-		findUnnamed(lines, listCountryCurrencies(lines, network)), findUnnamed(text, listDescribedCurrencies(text, network)))
-}
-
-// listCountryCurrencies returns the spans of text, such as "Kenyan currency", whose country does not use network.
-func listCountryCurrencies(text string, network amount.Currency) (spans [][]int) {
-	for _, term := range network.SplitTerms(text) {
-		if term.Kind != amount.TermQualifier || slices.Contains(term.Codes, network.Code) {
-			continue
-		}
-		prefix, suffix := currencyPrefix.FindString(text[max(0, term.Start-maxContextSize):term.Start]), currencySuffix.FindString(getContext(text, term.End))
-		if prefix+suffix != "" {
-			spans = append(spans, []int{term.Start - len(prefix), term.End + len(suffix)})
+	}), -1)
+	for _, match := range currencyNoun.FindAllStringSubmatchIndex(text, -1) {
+		group := slices.DeleteFunc(match[2:], func(offset int) bool { return offset < 0 })
+		start, end := group[0], group[1]
+		before := text[max(0, start-maxContextSize):start]
+		isOwnField := fieldStart.MatchString(before) && network.HasUnit(findDeclaredLabel(text[start:min(len(text), start+maxCellSize)], network))
+		if !isOwnField && !slices.ContainsFunc(exemptSpans, func(span []int) bool { return span[0] <= start && end <= span[1] }) {
+			return strings.ReplaceAll(leadingWords.FindString(before)+text[start:end]+trailingWords.FindString(getContext(text, end)), "|", " ")
 		}
 	}
-	return spans
-}
-
-// listDescribedCurrencies returns the spans of each describedCurrency in text that is neither neutral nor network.
-func listDescribedCurrencies(text string, network amount.Currency) [][]int {
-	return slices.DeleteFunc(describedCurrency.FindAllStringSubmatchIndex(text, -1), func(span []int) bool {
-		neutral := neutralDescription.FindString(getContext(text, span[0]))
-		terms := network.SplitTerms(strings.TrimPrefix(strings.ToLower(text[span[2]:span[3]]), "the "))
-		isOwn := len(terms) == 1 && slices.Contains(terms[0].Codes, network.Code)
-		return isOwn || neutral != "" && !comparison.MatchString(getContext(text, span[1]))
-	})
+	return ""
 }
