@@ -10,6 +10,7 @@ command and corrected both. `pay-all` of that correction paid the first account 
 **Fix.** An unknown start now holds. `pay-all` of a retry or correction is `resolve pay` from the list's first entry on, and from entry 0 if that is unknown (`findListStart`). The start comes from the list's own order,
 and counts only if every row of it has an outcome of the ledger: a held or dismissed row shows that the list may have been paid under another key before. A file that paid nobody is never held, so its start counts only after `pay-all`.
 An unread or undisclosed entry since the start holds every row, also of a code. After `pay-all`, the error names the cause and no longer offers `pay-all`.
+A language-model tester found that the page gave neither the cause nor the next step. It now does (`TestHeldCorrectionExplainsRowsThatStayHeld`).
 
 **What failed first.** A list that took every outcome from the history counted as begun at entry 0, so a due row stayed held. An earlier tester's script showed that on real processes.
 

@@ -259,12 +259,13 @@ type heldListClient struct {
 	wallet.Client
 	decision string
 	payoutID []byte
+	list     *client.ListLink
 }
 
 func (c *heldListClient) GetPayment(key string) (client.Payment, error) {
 	row := client.Row{Output: client.Output{Recipient: client.AccountFromIndex(1), Amount: 5}, Status: client.StatusHeld}
 	paid := client.Row{Output: row.Output, Status: client.StatusConfirmed}
-	return client.Payment{Key: key, Status: client.StatusHeld, Rows: []client.Row{row, paid, row}, PayoutID: c.payoutID}, nil
+	return client.Payment{Key: key, Status: client.StatusHeld, Rows: []client.Row{row, paid, row}, PayoutID: c.payoutID, List: c.list}, nil
 }
 
 func (c *heldListClient) ResolveHeld(key string, payAgain bool) (client.Payment, error) {
@@ -286,6 +287,15 @@ func TestHeldListOffersBothDecisions(t *testing.T) {
 		if page.submitForm("payment", map[string]string{"change": change}, nil); held.decision != change {
 			t.Errorf("the decision is %q, expected %q", held.decision, change)
 		}
+	}
+}
+
+func TestHeldCorrectionExplainsRowsThatStayHeld(t *testing.T) {
+	page := openPage(t, buildOfflineConfig())
+	page.session.Client = &heldListClient{Client: page.session.Client, list: &client.ListLink{Key: "week"}}
+	page.openPath("payment?key=correction", "pay it in a new file")
+	if page.openPath("payment?key=week"); page.hasText("pay it in a new file") {
+		t.Error("the list itself shows the advice for a correction")
 	}
 }
 
