@@ -8,4 +8,6 @@
 
 **Fix.** The remaining mix needs a link to a mix of each adjacent layer.
 
+**Rerun.** The tester's script passes.
+
 **Test.** `TestLastMiddleWithALinkToTheExitsIsNotSafeToStop`.
