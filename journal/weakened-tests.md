@@ -1,7 +1,21 @@
 # Tests that were loosened, and their state
 
 A language model listed every fault test that had been changed or exempted, and another went through that list. Runs were on a shared 32-core machine with a
-load average of 45 to 120. [replaced-tests.md](replaced-tests.md) and [second-reading.md](second-reading.md) have the earlier readings. The next two sections are second readings of the changes below them.
+load average of 45 to 120. [replaced-tests.md](replaced-tests.md) and [second-reading.md](second-reading.md) have the earlier readings. The next three sections are second readings of the changes below them.
+
+## Second reading of the history, block log, origin and fork tests, and of CI
+
+By a language model that wrote none of these changes. The last four tests changed between 008f56f and a18b39e.
+
+| test | verdict |
+|---|---|
+| The history test, 015e049 | **Justified.** The same faults hit the open segment, and every early segment must go, not only the first. Looser in two ways: a file may outlast the status that counts it as deleted, and each member has its own 2 minutes. Passed once, with 19 s for that step. Its stated reason for waiting is wrong: `WholeCount` counts every file that the last survey saw, damaged or not. By reading, the race is with a segment that is unsurveyed or was fetched since |
+| `TestBlockLogContinuesAfterAnUnreadableLastPage` | **Justified and stricter.** It keeps the open and the append, under a file system that fails more writes, and reads every record after the repair. It fails without `pageClearingFile` |
+| A copy with new file times | **Justified**: with a genesis of 1970 the original would count as a copy too. The mocked `statx` only shifts times, and the original is now checked. **Weaker since 05d83ca**: the key file's shifted times decide both cases, and the origin tests passed with either rule for new signing times removed. `TestNewTimesOfTheSigningFilesAloneMarkACopy` fails for each |
+| A restore without birth times | **Justified and as strict.** The old case stays a known issue, without generations, and the intact directory is now checked. The generations are mocked, and the origin tests passed with a real reader that returns 0. `TestInodeGenerationsOfTwoFilesDiffer` fails then, on ext4 |
+| A transition at the next height | **Justified and stricter.** The same steps, with the abandoned certificate sent as well. One approval must give three blocks in five slots. Only the workaround of a second approval is gone |
+| A late approver | **Justified and stricter.** The same steps and assertion. The refusal is now required, and a reply from before the restart must not make the disk stale |
+| `.ci/run` since 518807f | **Justified and as strict.** The three patterns for 32-bit ARM are disjoint and match all 604 tests that are listed natively (203, 198 and 203). The omissions are the same. Each part has 30 minutes, which bound no behaviour |
 
 ## Second reading, c81e7dc to 2d7421b and the wallet's checker
 

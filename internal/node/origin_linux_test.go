@@ -344,3 +344,24 @@ func TestKnownIssueIncrementalBackupOfAnEarlierReleaseIsNotDetected(t *testing.T
 	}
 	knownissue.ExpectFailure(t, violation)
 }
+
+// The key file keeps its times, so only the signing files can show the copy.
+func TestNewTimesOfTheSigningFilesAloneMarkACopy(t *testing.T) {
+	for delay, isNewFile := range map[time.Duration]bool{time.Second: true, time.Hour: false} {
+		directory := createEarlierDirectory(t)
+		if delayFileTimes(t, filepath.Join(directory, "data/signing."), earlierGenesisDelay+delay, isNewFile); !DetectCopy(directory) {
+			t.Errorf("with delay %v and isNewFile %v the directory counts as the original", delay, isNewFile)
+		}
+	}
+}
+
+func TestInodeGenerationsOfTwoFilesDiffer(t *testing.T) {
+	directory := initTestDirectory(t)
+	var status unix.Statfs_t
+	if requireFixtureStep(t, "statfs", unix.Statfs(directory, &status)); status.Type != unix.EXT4_SUPER_MAGIC {
+		t.Skipf("the file system has type %#x, and may have no inode generations", status.Type)
+	}
+	if generation := readInodeGeneration(filepath.Join(directory, originFile)); generation == readInodeGeneration(filepath.Join(directory, DescriptorFile)) {
+		t.Errorf("both files have generation %d", generation)
+	}
+}
