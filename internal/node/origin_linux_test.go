@@ -365,3 +365,39 @@ func TestInodeGenerationsOfTwoFilesDiffer(t *testing.T) {
 		t.Errorf("both files have generation %d", generation)
 	}
 }
+
+// A second `cp -r` of data/ rewrites each of its files, and no key.
+func TestKnownIssueRefreshedBackupOfTheDataDirectoryAloneIsNotDetected(t *testing.T) {
+	directory := createEarlierDirectory(t)
+	requireFixtureStep(t, "create an empty log", writeFile(directory, "data/transitions.log", nil))
+	var violation error
+	if delayFileTimes(t, filepath.Join(directory, DataDirectory), earlierGenesisDelay+time.Second, false); !DetectCopy(directory) {
+		violation = errors.New("the backup counts as the original")
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+// As with `cp -a`, the files of the new directory keep their inodes. An earlier release's marker is empty.
+func TestKnownIssueKeysOfAnEarlierInitOverANewInitAreNoCopy(t *testing.T) {
+	backup, directory := initTestDirectory(t), initTestDirectory(t)
+	requireFixtureStep(t, "imitate 0.3.0", writeFile(backup, "keys/unused", nil))
+	for _, name := range []string{"keys/unused", "keys/identity.json", "keys/mix.json", DescriptorFile} {
+		content, err := os.ReadFile(filepath.Join(backup, name))
+		requireFixtureStep(t, "restore "+name, errors.Join(err, os.WriteFile(filepath.Join(directory, name), content, 0o600)))
+	}
+	var violation error
+	if err := installFixtureGenesis(directory); err == nil && !DetectCopy(directory) {
+		violation = errors.New("the restored keys count as the original")
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+// The key file was overwritten two minutes after its birth, and eight before the last slot.
+func TestKnownIssueOriginalWithAnOverwrittenKeyFileCountsAsACopy(t *testing.T) {
+	directory := createEarlierDirectory(t)
+	var violation error
+	if delayFileTimes(t, identityFile, 2*maxFileCreationTime, false); DetectCopy(directory) {
+		violation = errors.New("the original counts as a copy")
+	}
+	knownissue.ExpectFailure(t, violation)
+}
