@@ -65,4 +65,5 @@ The former known issue was a block that did not exist yet, and so acknowledged a
 ## A removal of 0.3.0 was not submitted
 
 **Found by** a language-model tester. An offline correction of 0.3.0 that only removed a row was refused for a `--repeats` that nobody had typed, so the row stayed payable. That version copies the name from `--replaces`.
-A correction that adds or changes no row repeats none, and now needs no known height: `TestOfflineRemovalOfVersion3IsSubmitted` and `TestOfflineCorrectionOfVersion3NeedsNoKnownHeightToRemoveARow`.
+An exemption for such corrections [paid a row twice](bug-replaces-skips-known-block.md), and was removed. The refusal says to sign the removal again without `--repeats`.
+Tests: `TestOfflineRemovalOfVersion3IsRefusedOnlyWithRepeats` and `TestOfflineRemovalOfVersion3IsSubmittedOnceSignedWithoutRepeats`.

@@ -1,6 +1,6 @@
 # `--replaces` let an offline `--repeats` cover an unseen payout
 
-**Found by** a language-model tester, on four validators. Open.
+**Found by** a language-model tester, on four validators.
 
 **Symptom.** Offline approvers signed week 3 with `--repeats` of week 2, without `--known-block`, and with `--replaces` of a draft that never executed. Week 2 was then signed again with another of their rows. Both weeks paid that row. A proposal of 0.3.0 does the same.
 
@@ -8,4 +8,8 @@
 
 **Control.** Without `--replaces`, and before that exemption, the proposal is refused.
 
-**Test.** `TestKnownIssueReplacingAnUnexecutedProposalNeedsNoKnownHeight`, an expected failure.
+**Fix.** The exemption is removed.
+
+**Cost.** An offline removal of 0.3.0 that inherited `--repeats` must be signed again, and its rows stay payable until then.
+
+**Tests.** `TestReplacingAnUnexecutedProposalNeedsAKnownHeight`, `TestOfflineRemovalOfVersion3IsSubmittedOnceSignedWithoutRepeats`.

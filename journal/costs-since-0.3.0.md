@@ -37,7 +37,8 @@ Each `bug-*.md` has the reasons. docs/performance.md has the alternating runs of
 - On a network that began with 0.1.0 and has no payout of 0.3.0, the first weekly file names every earlier week that still has its rows.
 - With an office clock over five minutes fast, those reads end as unknown. A run that pays a row needs no clock.
 - A reversal in a payout that 0.3.0 approved needs `--to`, also if its funding account never changed.
-- An offline second approver of a correction passes `--correct` or `--replaces`. One whose clock is over a day behind the first's passes a longer `--valid-for`.
+- An offline second approver of a correction passes `--correct` or `--replaces`. One whose clock is behind the first's by over a day, or a seventh of `--valid-for`, passes a longer one.
+- An offline removal of 0.3.0 that inherited `--repeats` is signed again. A correction needs the payout's name; its ID does not suffice.
 
 ## Files
 

@@ -21,8 +21,9 @@ const optionalConnectTimeout = 15 * time.Second
 // defaultValidity is the default of --valid-for.
 const defaultValidity = 7 * 24 * time.Hour
 
-// defaultValidityTolerance is how far the approvers' clocks may differ if the second passes no --valid-for. It covers a wrong time zone.
-const defaultValidityTolerance = 24 * time.Hour
+// maxValidityTolerance is how far the approvers' clocks may differ, which covers a wrong time zone. It applies to a
+// --valid-for of defaultValidity or more, and in proportion to a shorter one.
+const maxValidityTolerance = 24 * time.Hour
 
 // optionalAPIFlags belong to a command that also works offline.
 type optionalAPIFlags struct {
@@ -182,11 +183,12 @@ func (f *expiryFlag) checkLimits(role *optionalAPIFlags, proposal *office.Propos
 		return nil
 	}
 	// The first approver counted from the latest block if online, and otherwise from a clock.
-	validity := *cmp.Or(f.ValidFor, new(defaultValidity+defaultValidityTolerance))
-	lastSlot := max(role.genesis.GetSlot(role.now.Add(validity)), role.genesis.GetSlot(time.Now().Add(validity)))
+	validity := *cmp.Or(f.ValidFor, new(defaultValidity))
+	limit := validity + min(validity, defaultValidity)/(defaultValidity/maxValidityTolerance)
+	lastSlot := max(role.genesis.GetSlot(role.now.Add(limit)), role.genesis.GetSlot(time.Now().Add(limit)))
 	if proposal.ExpirySlot == 0 || proposal.ExpirySlot > lastSlot+1 {
 		return fmt.Errorf("--valid-for is %v, but the first approver signed a later expiry; check both clocks, and pass a longer --valid-for or make a new proposal. The proposal holds:\n%s",
-			*cmp.Or(f.ValidFor, new(defaultValidity)), proposal.Describe(role.genesis))
+			validity, proposal.Describe(role.genesis))
 	}
 	return nil
 }

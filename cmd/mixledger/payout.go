@@ -132,16 +132,23 @@ func (c *payoutApproveCommand) createProposal(ctx context.Context, action office
 	} else if c.Correct && action.Replaces == nil {
 		return nil, errors.New("--correct needs a validator or --replaces")
 	}
+	if err := payout.CheckNewName(action.PayoutName); err != nil && action.Replaces == nil {
+		return nil, err
+	}
 	return c.newProposal(&c.optionalAPIFlags, c.applyFlags(action))
 }
 
 // compareProposal refuses proposal unless the second approver's command would have proposed the same.
 func (c *payoutApproveCommand) compareProposal(ctx context.Context, proposal *office.Proposal, action office.Action) error {
 	// An online first approver signs the ledger's rows, which include the paid rows that the file of --replaces lacks.
-	if c.session != nil && action.Replaces != nil && proposal.Replaces != nil && !action.Replaces.Equal(proposal.Replaces) {
+	switch own, signed := action.Replaces, proposal.Replaces; {
+	case own == nil || signed == nil || own.Equal(signed):
+	case c.session != nil:
 		if err := c.session.PrepareCorrection(ctx, &action, true); err != nil {
 			return err
 		}
+	case own.Salt == signed.Salt && own.Salt != [8]byte{}: // Both approvers passed the same proposal.
+		action.Replaces = &office.ReplacedApproval{Payers: own.Payers, Outputs: signed.Outputs, Source: own.Source}
 	}
 	isCorrection := c.Correct || action.Replaces != nil
 	if !isCorrection && c.session != nil && proposal.Replaces != nil { // Online, a correction of unpaid rows needs no flag.

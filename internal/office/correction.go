@@ -130,7 +130,8 @@ func (o *Office) PrepareCorrection(ctx context.Context, action *Action, isCorrec
 	case action.Replaces != nil && !action.Replaces.matchesPayout(record):
 		return fmt.Errorf("the proposal of --replaces is not the approval that the payout %q has in %v; omit --replaces", action.PayoutName, record.Block)
 	}
-	action.Replaces = &ReplacedApproval{Payers: record.Payers, Outputs: record.ListApproved()}
+	salt := cmp.Or(action.Replaces, new(ReplacedApproval)).Salt
+	action.Replaces = &ReplacedApproval{Payers: record.Payers, Outputs: record.ListApproved(), Salt: salt}
 	action.KnownHeight = record.Block.Height
 	action.Notes = slices.DeleteFunc(slices.Clone(action.Notes), func(note string) bool { return note == unknownFundingNote })
 	if record.IsFunded() {

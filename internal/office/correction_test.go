@@ -475,7 +475,10 @@ func TestPayoutOfFormat1WithAnArabicCommaIsFoundByItsName(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const name = "Week 2\u060c north"
 		network, id := apitest.Start(t, 5), ledger.DerivePayoutID("week 2\u060c north")
-		office, action := connectOffice(network, "approver-1"), NewPayoutAction(payout.FormatID(id), []uint32{0}, buildList(2, 2))
+		office, action := connectOffice(network, "approver-1"), NewPayoutAction(name+" (0.1.0)", []uint32{0}, buildList(2, 2))
+		if payout.DeriveID(action.PayoutName) != id {
+			t.Fatalf("%q does not have the ID %x", action.PayoutName, id)
+		}
 		action.Kind = ledger.KindApprovePayout
 		stored, path := approveAction(t, network.Genesis, action), filepath.Join(t.TempDir(), "week.proposal")
 		stored.Format, stored.PayoutName = 1, name
@@ -493,7 +496,7 @@ func TestPayoutOfFormat1WithAnArabicCommaIsFoundByItsName(t *testing.T) {
 		_, err = office.SubmitProposal(t.Context(), proposal)
 		requireNoError(t, err)
 		requireName(office, nil, action.PayoutName)
-		requireNoError(t, submitAction(t, office, NewPayoutAction(name, []uint32{0}, buildList(4, 1))))
+		requireNoError(t, submitAction(t, office, NewPayoutAction("Week 2, north", []uint32{0}, buildList(4, 1)))) // the later ID of name
 		requireName(office, nil, name)
 	})
 }
@@ -503,7 +506,7 @@ func TestRepeatsHintHasAnIDForANameThatAShellWouldChange(t *testing.T) {
 		"2027-w02": true, "الأسبوع 2، الشمال": true, "کمک\u200cهای هفته 2": false, "week $1": false, `the "north"`: false, "-w2": false, "w2!": false,
 	} {
 		id := payout.DeriveID(name)
-		expected := " --repeats " + payout.FormatID(id)
+		expected := fmt.Sprintf(" --repeats id:%x", id)
 		if isQuoted {
 			expected = ` --repeats "` + name + `"`
 		}

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -45,12 +44,8 @@ func (p *Proposal) CheckRepeatsKnown() error {
 	if len(p.listRepeats()) == 0 || p.KnownHeight != 0 || len(p.RoleProof) != 0 {
 		return nil
 	}
-	// A correction that adds or changes no row repeats none. Version 0.3.0 copied Repeats into it from --replaces.
-	if p.Replaces != nil && !slices.ContainsFunc(p.ListRowChanges(), func(change RowChange) bool { return change.After != 0 }) {
-		return nil
-	}
 	return errors.New("an offline --repeats needs --known-block, or it could cover rows that the approvers have not seen; " +
-		"submit the named payouts first, and then make a new proposal, " + currentHeightRemedy)
+		"make a new proposal without --repeats if it only removes rows. Otherwise submit the named payouts first, and then make a new proposal, " + currentHeightRemedy)
 }
 
 // checkFormat3Repeats applies CheckRepeatsKnown to a proposal of 0.3.0, unless its last transaction, with id, has executed.

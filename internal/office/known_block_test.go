@@ -67,7 +67,7 @@ func TestRefusalOfAStaleKnownHeightNamesEveryNeededFlag(t *testing.T) {
 	})
 }
 
-func TestOfflineCorrectionOfVersion3NeedsNoKnownHeightToRemoveARow(t *testing.T) {
+func TestOfflineRemovalOfVersion3IsSubmittedOnceSignedWithoutRepeats(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := apitest.Start(t, 6)
 		office, first := connectOffice(network, "payer"), NewPayoutAction("first", []uint32{0}, buildList(2, 3))
@@ -77,23 +77,24 @@ func TestOfflineCorrectionOfVersion3NeedsNoKnownHeightToRemoveARow(t *testing.T)
 		requireNoError(t, submitAction(t, office, first))
 		_, err := office.SubmitProposal(t.Context(), replaced)
 		requireNoError(t, err)
-		submitCorrection := func(rowCount uint32) error {
+		submitCorrection := func(rowCount uint32, repeats string) error {
 			action := NewPayoutAction("second", []uint32{0}, buildList(2, rowCount))
-			action.Repeats, action.Replaces = second.Repeats, &ReplacedApproval{Payers: second.Payers, Outputs: second.Outputs, Salt: replaced.Salt}
+			action.Repeats, action.Replaces = repeats, &ReplacedApproval{Payers: second.Payers, Outputs: second.Outputs, Salt: replaced.Salt}
 			proposal := approveAction(t, network.Genesis, action)
 			proposal.Format = 3
 			result, err := office.SubmitProposal(t.Context(), proposal)
 			return errors.Join(err, errors.Join(result.Rejections...))
 		}
-		requireError(t, submitCorrection(3), "needs --known-block")
-		requireNoError(t, submitCorrection(1))
+		requireError(t, submitCorrection(3, second.Repeats), "needs --known-block")
+		requireError(t, submitCorrection(1, second.Repeats), "without --repeats")
+		requireNoError(t, submitCorrection(1, ""))
 		requireBalance(t, network, 0, -4*rowAmount)
 	})
 }
 
 // 0.3.0 copied Repeats from the proposal of --replaces into an offline correction. The replaced proposal's Salt stands in
 // for an approval before the upgrade.
-func TestOfflineRemovalOfVersion3IsSubmitted(t *testing.T) {
+func TestOfflineRemovalOfVersion3IsRefusedOnlyWithRepeats(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, run := startPayout(t, buildList(2, 3))
 		office, next := connectOffice(network, "approver-1"), NewPayoutAction("next", []uint32{0}, run.List)
@@ -111,7 +112,10 @@ func TestOfflineRemovalOfVersion3IsSubmitted(t *testing.T) {
 			return submitLatest()
 		}
 		requireNoError(t, errors.Join(submitLatest(), submitRemoval(2, "")))
-		requireNoError(t, submitRemoval(1, run.Name))
+		executed := latest
+		requireError(t, submitRemoval(1, run.Name), "without --repeats")
+		latest = executed
+		requireNoError(t, submitRemoval(1, ""))
 	})
 }
 

@@ -3,6 +3,7 @@ package office
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"regexp"
@@ -18,13 +19,25 @@ import (
 // maxDescribedPayouts bounds the repeated payouts that a review downloads.
 const maxDescribedPayouts = 5
 
+// idPrefix marks a value of --repeats that is a payout's ID. The ledger has no name of a payout from before format 3.
+const idPrefix = "id:"
+
+// parseRepeatedID returns the ID of the payout that name, a value of --repeats, denotes.
+func parseRepeatedID(name string) ledger.PayoutID {
+	digits, hasPrefix := strings.CutPrefix(strings.ToLower(name), idPrefix)
+	if id, err := hex.DecodeString(digits); hasPrefix && err == nil && len(id) == len(ledger.PayoutID{}) {
+		return ledger.PayoutID(id)
+	}
+	return payout.DeriveID(name)
+}
+
 // shellSafeName matches a name that every shell passes unchanged between double quotes, and that is not taken for a flag.
 var shellSafeName = regexp.MustCompile(`^[\pL\pN][\pL\pM\pN _.,:/()+#،-]*$`)
 
 // SetRepeats makes the action name the payouts in names, whatever their order.
 func (a *Action) SetRepeats(names []string) {
 	compareIDs := func(x, y string) int {
-		return slices.Compare(payout.DeriveID(x).Append(nil), payout.DeriveID(y).Append(nil))
+		return slices.Compare(parseRepeatedID(x).Append(nil), parseRepeatedID(y).Append(nil))
 	}
 	names = slices.DeleteFunc(slices.SortedFunc(slices.Values(names), compareIDs), func(name string) bool { return name == "" })
 	names = slices.CompactFunc(names, func(x, y string) bool { return compareIDs(x, y) == 0 })
@@ -42,7 +55,7 @@ func (a Action) listRepeats() []string {
 
 func (a Action) listRepeatedIDs() (ids []ledger.PayoutID) {
 	for _, name := range a.listRepeats() {
-		ids = append(ids, payout.DeriveID(name))
+		ids = append(ids, parseRepeatedID(name))
 	}
 	return ids
 }
@@ -90,7 +103,7 @@ func (o *Office) collectRepeatReviews(
 // queryRepeats is reviewRepeats on one validator's word.
 func (o *Office) queryRepeats(ctx context.Context, action Action) ([]string, error) {
 	for _, name := range action.listRepeats() {
-		known, err := o.Client.GetPayout(ctx, payout.DeriveID(name))
+		known, err := o.Client.GetPayout(ctx, parseRepeatedID(name))
 		if err != nil || !known.IsApproved() {
 			return nil, errors.Join(fmt.Errorf("the payout %q of --repeats was not found", name), err)
 		}
@@ -117,7 +130,7 @@ func (o *Office) queryRepeats(ctx context.Context, action Action) ([]string, err
 		return nil, err
 	}
 	return nil, fmt.Errorf("%q repeats the rows or the name of another payout:\n%s\n"+
-		"To correct that payout use its name, or id:ID. Otherwise omit those rows, or to pay them again, make a new proposal, %s, with%s",
+		"To correct that payout use its name. Otherwise omit those rows, or to pay them again, make a new proposal, %s, with%s",
 		action.PayoutName, strings.Join(notes, "\n"), currentHeightRemedy, formatRepeatFlags(action, uncovered))
 }
 
@@ -125,7 +138,7 @@ func (o *Office) queryRepeats(ctx context.Context, action Action) ([]string, err
 func formatRepeatFlags(action Action, uncovered []system.Repeat) string {
 	var flags strings.Builder
 	for _, name := range action.listRepeats() {
-		flags.WriteString(formatRepeatFlag(name, payout.DeriveID(name)))
+		flags.WriteString(formatRepeatFlag(name, parseRepeatedID(name)))
 	}
 	isKnownLater := false
 	for _, repeat := range uncovered {
@@ -147,10 +160,10 @@ func formatRepeatFlags(action Action, uncovered []system.Repeat) string {
 
 // formatRepeatFlag returns a --repeats for the payout with name and id that can be pasted into a shell.
 func formatRepeatFlag(name string, id ledger.PayoutID) string {
-	if shellSafeName.MatchString(name) && payout.DeriveID(name) == id {
+	if shellSafeName.MatchString(name) && parseRepeatedID(name) == id {
 		return ` --repeats "` + name + `"`
 	}
-	return " --repeats " + payout.FormatID(id)
+	return fmt.Sprintf(" --repeats %s%x", idPrefix, id)
 }
 
 // describeRepeats returns a note on each of repeats that is the latest to pay one of the rows in added, or needs naming.

@@ -42,7 +42,7 @@ func (a Action) changesSupply() bool {
 // ReviewAction compares action with the ledger before an approver signs it. It returns what the approver should know,
 // and an error if the ledger would reject the action as a repetition.
 func (o *Office) ReviewAction(ctx context.Context, action Action) (notes []string, err error) {
-	if err := o.checkKnownHeight(ctx, action); err != nil || len(action.Outputs) == 0 && action.PayoutName == "" {
+	if err := errors.Join(o.checkKnownHeight(ctx, action), o.checkFormat1Name(ctx, action)); err != nil || len(action.Outputs) == 0 && action.PayoutName == "" {
 		return nil, err
 	}
 	record, payoutError := o.reviewPayout(ctx, action.PayoutName)

@@ -1,37 +1,48 @@
 package payout
 
 import (
-	"encoding/hex"
 	"fmt"
+	"regexp"
 	"strings"
 
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
-// idPrefix marks a name that is a payout's ID. The ledger has no name of a payout from before format 3.
-const idPrefix = "id:"
+const (
+	// arabicComma is kept in an ID by version 0.1.0, and replaced by "," in later ones.
+	arabicComma = "\u060c"
+	// format1Suffix ends a name with an arabicComma that denotes the ID of version 0.1.0.
+	format1Suffix = " (0.1.0)"
+)
 
-// DeriveID returns the ledger's id for a payout name, or for a result of FormatID. Letter case and spacing are ignored,
-// because a name that is typed differently would otherwise be a second payout to the same people.
+// printedID matches a normalized name that has the form in which commands print a payout's ID.
+var printedID = regexp.MustCompile(`^(payout )?id [0-9a-f]{16}$`)
+
+// DeriveID returns the ledger's id for a payout name. Letter case and spacing are ignored, because a name that is
+// typed differently would otherwise be a second payout to the same people.
 func DeriveID(name string) ledger.PayoutID {
-	digits, hasPrefix := strings.CutPrefix(strings.ToLower(strings.TrimSpace(name)), idPrefix)
-	if id, err := hex.DecodeString(digits); hasPrefix && err == nil && len(id) == len(ledger.PayoutID{}) {
-		return ledger.PayoutID(id)
+	const placeholder = "\uf8ff" // normalizeName keeps a private-use character.
+	normalized, hasSuffix := strings.CutSuffix(normalizeName(strings.ReplaceAll(name, arabicComma, placeholder)), format1Suffix)
+	if hasSuffix && strings.Contains(name, arabicComma) {
+		return ledger.DerivePayoutID(strings.ReplaceAll(normalized, placeholder, arabicComma))
 	}
 	return ledger.DerivePayoutID(normalizeName(name))
 }
 
-// FormatID returns a name for which DeriveID gives id.
-func FormatID(id ledger.PayoutID) string { return fmt.Sprintf("%s%x", idPrefix, id) }
-
-// ConvertFormat1Name returns a name for the ID that version 0.1.0 derived from name. That version kept the Arabic comma.
+// ConvertFormat1Name returns a name for the ID that version 0.1.0 derived from name.
 func ConvertFormat1Name(name string) string {
-	const arabicComma, placeholder = "\u060c", "\uf8ff" // normalizeName keeps a private-use character.
 	if !strings.Contains(name, arabicComma) {
 		return name
 	}
-	normalized := normalizeName(strings.ReplaceAll(name, arabicComma, placeholder))
-	return FormatID(ledger.DerivePayoutID(strings.ReplaceAll(normalized, placeholder, arabicComma)))
+	return name + format1Suffix
+}
+
+// CheckNewName refuses a printed ID as the name of a new payout, which would pay the rows of the payout with that ID again.
+func CheckNewName(name string) error {
+	if printedID.MatchString(normalizeName(name)) {
+		return fmt.Errorf("payout name %q has the form of an ID, which only --repeats takes; pass the payout's name, or a new one such as 2027-w02", name)
+	}
+	return nil
 }
 
 // ResolveName returns ConvertFormat1Name of name if hasPayout holds only for that ID, and otherwise name.

@@ -2,16 +2,16 @@ package office
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"testing/synctest"
 
-	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/office/api/apitest"
 	"github.com/bilvana/mixledger/internal/office/payout"
 )
 
-func TestKnownIssueReplacingAnUnexecutedProposalNeedsNoKnownHeight(t *testing.T) {
+func TestReplacingAnUnexecutedProposalNeedsAKnownHeight(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := apitest.Start(t, 6)
 		office, action := connectOffice(network, "payer"), NewPayoutAction("second", []uint32{0}, buildList(2, 2))
@@ -25,11 +25,11 @@ func TestKnownIssueReplacingAnUnexecutedProposalNeedsNoKnownHeight(t *testing.T)
 		if errors.Join(proposal.CheckRepeatsKnown(), err, errors.Join(result.Rejections...)) == nil {
 			violation = errors.New("Repeats with KnownHeight 0 covered a payout that was approved after the signatures")
 		}
-		knownissue.ExpectFailure(t, violation)
+		requireNoError(t, violation)
 	})
 }
 
-func TestKnownIssueCorrectionByIDErasesThePayoutsName(t *testing.T) {
+func TestApprovalNamedAfterAnIDDoesNotEraseThatPayoutsName(t *testing.T) {
 	submitSimilarName := func(correctionName string) (violation error) {
 		synctest.Test(t, func(t *testing.T) {
 			office := connectOffice(apitest.Start(t, 5), "approver-1")
@@ -45,10 +45,10 @@ func TestKnownIssueCorrectionByIDErasesThePayoutsName(t *testing.T) {
 		return violation
 	}
 	requireNoError(t, submitSimilarName("2027-w02"))
-	knownissue.ExpectFailure(t, submitSimilarName(payout.FormatID(payout.DeriveID("2027-w02"))))
+	requireNoError(t, submitSimilarName(fmt.Sprintf("id:%x", payout.DeriveID("2027-w02"))))
 }
 
-func TestKnownIssueOfflineProposalPaysAFormat1NameWithAnArabicCommaAgain(t *testing.T) {
+func TestOfflineProposalDoesNotPayAFormat1NameWithAnArabicCommaAgain(t *testing.T) {
 	approveAgain := func(name string) (violation error) {
 		synctest.Test(t, func(t *testing.T) {
 			network := apitest.Start(t, 5)
@@ -59,6 +59,10 @@ func TestKnownIssueOfflineProposalPaysAFormat1NameWithAnArabicCommaAgain(t *test
 			action.Outputs[0].Amount++
 			resolved, resolveError := office.ResolveName(t.Context(), name, approveAction(t, network.Genesis, action))
 			_, reviewError := office.ReviewAction(t.Context(), action)
+			if name != old.PayoutName {
+				requireError(t, reviewError, "under another ID")
+				requireError(t, submitAction(t, office, action), "under another ID")
+			}
 			if resolved == name && errors.Join(resolveError, reviewError, submitAction(t, office, action)) == nil {
 				violation = errors.New("an online approver and the ledger accepted a second payout with the same name and recipient")
 			}
@@ -66,5 +70,5 @@ func TestKnownIssueOfflineProposalPaysAFormat1NameWithAnArabicCommaAgain(t *test
 		return violation
 	}
 	requireNoError(t, approveAgain("week 2, north"))
-	knownissue.ExpectFailure(t, approveAgain("week 2\u060c north"))
+	requireNoError(t, approveAgain("week 2\u060c north"))
 }

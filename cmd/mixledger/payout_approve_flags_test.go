@@ -1,0 +1,87 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/office"
+	"github.com/bilvana/mixledger/internal/office/api/apitest"
+	"github.com/bilvana/mixledger/internal/office/payout"
+)
+
+// The ledger keeps a paid or reversed row that the replaced proposal lacks, and an online first approver signs the ledger's rows.
+func TestOfflineSecondApproverMayRepeatTheFirstOnesReplacesFlag(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, id := apitest.Start(t, 4), payout.DeriveID("week")
+		rows := []ledger.Output{{Recipient: 1, Amount: 5}, {Recipient: 2, Amount: 5}}
+		approval, approvalError := (&ledger.UnsignedTransaction{Kind: ledger.KindApprovePayout, Payout: id, Payers: []uint32{0}, Outputs: rows}).
+			Sign(network.Genesis.ID(), apitest.DeriveKey("approver-1"), apitest.DeriveKey("approver-2"))
+		payment, paymentError := (&ledger.UnsignedTransaction{Kind: ledger.KindPayout, Payout: id, Outputs: rows[:1]}).Sign(network.Genesis.ID(), apitest.DeriveKey(0))
+		for _, transaction := range [][]byte{approval, payment} {
+			if err := errors.Join(approvalError, paymentError, network.Submit(t.Context(), [][]byte{transaction})); err != nil {
+				t.Fatal(err)
+			}
+			network.AdvanceBlocks(1)
+		}
+		command := payoutApproveCommand{Correct: true}
+		command.genesis, command.now, command.session = network.Genesis, time.Now(), &office.Office{Client: network.Connect("approver-1")}
+		action := office.Action{Kind: ledger.KindFundPayout, PayoutName: "week", Payers: []uint32{0}, Outputs: []ledger.Output{rows[0], {Recipient: 2, Amount: 6}}}
+		action.Replaces = &office.ReplacedApproval{Payers: action.Payers, Outputs: rows[1:], Salt: [8]byte{1}}
+		proposal, err := command.createProposal(t.Context(), action)
+		if err != nil {
+			t.Fatal(err)
+		}
+		command.session, proposal.RoleProof = nil, []byte{1}
+		if err := command.compareProposal(t.Context(), proposal, action); err != nil {
+			t.Errorf("the same command is refused: %v", err)
+		}
+		action.Replaces.Salt = [8]byte{2}
+		if command.compareProposal(t.Context(), proposal, action) == nil {
+			t.Error("--replaces with another proposal is accepted")
+		}
+	})
+}
+
+func TestPrintedIDDoesNotStartAPayout(t *testing.T) {
+	command := payoutApproveCommand{}
+	command.genesis, _, _ = apitest.NewGenesis(2)
+	command.now = time.Now()
+	for _, prefix := range []string{"id:", "id ", "payout id "} {
+		action := office.Action{Kind: ledger.KindFundPayout, PayoutName: fmt.Sprintf("%s%x", prefix, payout.DeriveID("week"))}
+		if _, err := command.createProposal(t.Context(), action); !strings.Contains(fmt.Sprint(err), "form of an ID") {
+			t.Errorf("the name %q gave the error %v, expected a refusal", action.PayoutName, err)
+		}
+		action.Replaces = new(office.ReplacedApproval)
+		if _, err := command.createProposal(t.Context(), action); err != nil {
+			t.Errorf("the correction of a payout named %q is refused: %v", action.PayoutName, err)
+		}
+	}
+}
+
+func TestEqualValidForToleratesClockSkew(t *testing.T) {
+	flags := expiryFlag{ValidFor: new(720 * time.Hour)}
+	checkWithSkew := func(skew time.Duration) error {
+		role := optionalAPIFlags{now: time.Now().Add(skew)}
+		role.genesis, _, _ = apitest.NewGenesis(2)
+		proposal, err := flags.newProposal(&role, office.Action{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		role.now = time.Now()
+		return flags.checkLimits(&role, proposal)
+	}
+	if err := checkWithSkew(0); err != nil {
+		t.Fatal(err)
+	}
+	if err := checkWithSkew(time.Minute); err != nil {
+		t.Error(err)
+	}
+	if checkWithSkew(25*time.Hour) == nil {
+		t.Error("an expiry 25 hours after --valid-for is accepted")
+	}
+}
