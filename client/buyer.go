@@ -106,7 +106,7 @@ func (c *Client) SignBalanceCode() (string, error) {
 func (c *Client) SignHistoryCode() (string, error) {
 	return c.wallet.signQueryCode(func() *ledger.Query {
 		c.wallet.expireQueries()
-		return c.wallet.findMostUrgentQuery(true, true).query
+		return c.wallet.findMostUrgentQuery(true, true, true).query
 	})
 }
 

@@ -118,7 +118,8 @@ func (w *wallet) moveIncomingCursor(cursor pageCursor, maxHeight uint64) {
 	mayBeRetained := retention.Select != nil && maxHeight > retention.Height && cursor.end.Count > w.account.IncomingCount
 	if knownEnd >= cursor.end.Count && !mayBeRetained {
 		w.account.IncomingCount, w.account.IncomingHeight = state.incomingEnd.Count, state.incomingHeight
-		state.incomingFrom, state.incomingCursor, w.account.Balance.IncomingTime = 0, nil, state.incomingTime
+		state.incomingFrom, state.incomingCursor, w.account.Balance.IncomingTime = state.nextIncomingFrom, nil, state.incomingTime
+		state.nextIncomingFrom = 0
 		if w.packets.last > 0 {
 			state.pollUntil = w.packets.last + pollPackets
 		}

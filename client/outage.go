@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -135,16 +136,54 @@ func (w *wallet) advanceOnlineTime(height uint64, gap time.Duration) {
 		// The gap was no online time. One slot makes each delay that had ended less than OnlineCount.
 		book.OnlineCount, w.account.OnlineRemainder, w.account.Reading = previousCount+1, 0, readingState{}
 	}
+	if !wasInOutage {
+		return
+	}
+	drawDeparture := func() uint64 { return book.OnlineCount + rand.Uint64N(max(uint64(spreadCount), 1)) }
+	signedLeavesAt := drawDeparture() // Signed orders leave together, and the minimum of several draws would be early.
 	for _, order := range book.Orders {
-		if wasInOutage && w.isDelayable(order) && order.LeavesAt < book.OnlineCount {
+		if w.isDelayable(order) && order.LeavesAt < book.OnlineCount {
 			book.MarkChanged(order)
 			if order.LeavesAt == 0 && order.IsUnstarted() { // Once only, or sessions that are shorter than a check would never sign it.
 				book.RequireCheck(order)
 			}
-			order.LeavesAt = book.OnlineCount + rand.Uint64N(max(uint64(spreadCount), 1))
+			if order.LeavesAt = signedLeavesAt; !w.hasUnacknowledged(order) {
+				order.LeavesAt = drawDeparture()
+			}
 			w.stageAccount()
 		}
 	}
+	w.alignSignedDelays()
+	if queries := &w.queries; w.isQueryDelayable() && queries.leavesAt < book.OnlineCount {
+		queries.leavesAt, queries.frozenUntil = drawDeparture(), 0
+	}
+}
+
+// alignSignedDelays ends the delay of each order with an unacknowledged transaction at the earliest delay of any
+// order, since listDelayedSequences releases the transaction then.
+func (w *wallet) alignSignedDelays() {
+	earliest := uint64(math.MaxUint64)
+	for _, order := range w.book.Orders {
+		if order.LeavesAt >= w.book.OnlineCount && w.mayBeUnsent(order) {
+			earliest = min(earliest, order.LeavesAt)
+		}
+	}
+	for _, order := range w.book.Orders {
+		if order.LeavesAt > earliest && w.hasUnacknowledged(order) {
+			w.book.MarkChanged(order)
+			order.LeavesAt = earliest
+		}
+	}
+}
+
+// isQueryDelayable is isDelayable for RequestBalance and RequestIncoming, whose query names the account to an exit.
+func (w *wallet) isQueryDelayable() bool {
+	return w.queries.isRequested() && !w.isRecentSend(w.queries.lastCall)
+}
+
+// isQueryDelayed is isDelayed for RequestBalance and RequestIncoming.
+func (w *wallet) isQueryDelayed() bool {
+	return w.isQueryDelayable() && (w.queries.leavesAt > w.book.OnlineCount || w.isInOutage())
 }
 
 // noteLostLink runs before each packet that is built while the phone is not connected. It revokes the acknowledgements,
@@ -195,7 +234,7 @@ func (w *wallet) handleAcknowledgement(packet uint64) {
 	_ = w.commit() // Recorded in w.failure.
 }
 
-// directSend is a call of SendDirectly, by both clocks: the monotonic one may stop in a suspension.
+// directSend is a call of SendDirectly or of a query, by both clocks: the monotonic one may stop in a suspension.
 type directSend struct {
 	orderNumber     uint64
 	monotonic, wall time.Time
@@ -222,12 +261,10 @@ func (w *wallet) isDelayable(order *orderbook.Order) bool {
 // mayBeUnsent reports whether any row of order could first reach the ledger at the
 // reconnection. That is so unless all are signed and acknowledged, and the link has held since.
 func (w *wallet) mayBeUnsent(order *orderbook.Order) bool {
-	if !order.IsSentByPhone() {
-		return false
-	}
-	if order.HasRow(orderbook.StatusQueued) {
-		return true
-	}
+	return order.IsSentByPhone() && (order.HasRow(orderbook.StatusQueued) || w.hasUnacknowledged(order))
+}
+
+func (w *wallet) hasUnacknowledged(order *orderbook.Order) bool {
 	return slices.ContainsFunc(w.book.ListTransactions(order), func(transaction *orderbook.Transaction) bool {
 		return slices.Contains(w.account.Unacknowledged, transaction.Sequence)
 	})

@@ -301,6 +301,9 @@ func (w *wallet) takeSnapshot(order *orderbook.Order) Payment {
 		FinalPhoneTime: stored.FinalPhoneTime, HasPrunedSuccessor: stored.Number < w.history.maxPrunedNumber,
 		List: (*ListLink)(stored.List).clone(),
 	}
+	if stored.CancelRequested {
+		payment.Code = "" // Whoever scanned it could still make the payment execute.
+	}
 	for index, row := range stored.Rows {
 		_, reason := convertOutcome(row.Outcome)
 		payment.Rows[index] = Row{getOutput(row), convertStatus(row.Status), reason, row.TransactionID}

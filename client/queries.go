@@ -25,6 +25,11 @@ const (
 type queryState struct {
 	// balanceFrom and incomingFrom are the first packets whose answers are recent enough. Zero means no request.
 	balanceFrom, incomingFrom uint64
+	// nextIncomingFrom is the incomingFrom of a request that is newer than the statement of incomingCursor.
+	nextIncomingFrom uint64
+	// lastCall is the latest request, and leavesAt is Order.LeavesAt for it.
+	lastCall directSend
+	leavesAt uint64
 	// incomingCursor is set once a statement has fixed incomingEnd.
 	incomingCursor *pageCursor
 	incomingEnd    ledger.Checkpoint
@@ -41,6 +46,8 @@ type queryState struct {
 	frozen      plannedQuery
 	frozenUntil uint64
 }
+
+func (s *queryState) isRequested() bool { return s.balanceFrom != 0 || s.incomingFrom != 0 }
 
 // pageCursor is the proven position at which the next page must end.
 type pageCursor struct {
@@ -79,7 +86,8 @@ type plannedQuery struct {
 }
 
 // RequestBalance asks for a proof of the account in the next payload packets. It returns at
-// once; Config.OnAccountUpdate and GetBalance give the result.
+// once; Config.OnAccountUpdate and GetBalance give the result. An outage that lasts for over two minutes after the
+// call delays the query, as it would a payment. Another call ends that delay.
 func (c *Client) RequestBalance() error { return c.wallet.requestQuery(false) }
 
 // RequestIncoming is RequestBalance followed by the pages of the latest Config.HistoryLimit incoming payments.
@@ -99,7 +107,8 @@ func (w *wallet) getBalance() Balance {
 	if w.isNumberKnown() {
 		balance.Account = AccountFromIndex(w.book.Number)
 	}
-	balance.QueryPending = w.queries.balanceFrom != 0 || w.queries.incomingFrom != 0 || !w.book.Synchronized
+	balance.QueryPending = w.queries.isRequested() || !w.book.Synchronized
+	balance.QueryDelayed = w.book.Synchronized && w.queries.isRequested() && w.queries.leavesAt > w.book.OnlineCount
 	return balance
 }
 
@@ -111,6 +120,7 @@ func (w *wallet) requestQuery(includeIncoming bool) error {
 	if w.failure != nil {
 		return w.failure
 	}
+	w.queries.lastCall, w.queries.leavesAt = directSend{monotonic: time.Now(), wall: readWallClock(w.config)}, 0
 	// A pending request is not restarted, or frequent calls would keep it from completing.
 	w.queries.balanceFrom = cmp.Or(w.queries.balanceFrom, w.packets.last+1)
 	if includeIncoming || !w.config.Offline && slices.ContainsFunc(w.carrier.codes, w.isUnreadSale) { // A balance alone can hide a fork that undid the sale.
@@ -118,6 +128,8 @@ func (w *wallet) requestQuery(includeIncoming bool) error {
 	}
 	if includeIncoming && w.config.Offline {
 		w.queries.incomingCursor = nil // No packet makes it expire, and its statement can be of any age.
+	} else if includeIncoming && w.queries.incomingCursor != nil {
+		w.queries.nextIncomingFrom = cmp.Or(w.queries.nextIncomingFrom, w.packets.last+1)
 	}
 	if w.queries.frozen.query == nil {
 		w.queries.frozen.query = w.planQuery().query
@@ -142,12 +154,13 @@ func (w *wallet) newBalanceQuery() *ledger.Query {
 // reconnection, which the order's delay is to prevent.
 func (w *wallet) planQuery() plannedQuery {
 	isOnline := !w.isInOutage()
-	return w.findMostUrgentQuery(isOnline, isOnline && w.account.Reading.IsActive)
+	return w.findMostUrgentQuery(isOnline, !w.isQueryDelayed(), isOnline && w.account.Reading.IsActive)
 }
 
-// findMostUrgentQuery considers every answer so far. mayServeOrders allows the queries for which orders wait, and
-// mayReadAhead those for unread entries for which none waits, and those of a receivedSearch.
-func (w *wallet) findMostUrgentQuery(mayServeOrders, mayReadAhead bool) plannedQuery {
+// findMostUrgentQuery considers every answer so far. mayServeOrders allows the queries for which orders wait,
+// mayServeRequests those of requestQuery, and mayReadAhead those for unread entries for which no order waits, and those
+// of a receivedSearch.
+func (w *wallet) findMostUrgentQuery(mayServeOrders, mayServeRequests, mayReadAhead bool) plannedQuery {
 	switch state := &w.queries; {
 	case !w.book.Synchronized:
 		return plannedQuery{w.newBalanceQuery(), true}
@@ -157,11 +170,11 @@ func (w *wallet) findMostUrgentQuery(mayServeOrders, mayReadAhead bool) plannedQ
 		return plannedQuery{w.newQuery(ledger.QuerySent, ledger.Checkpoint{}), true}
 	case mayServeOrders && w.book.NeedsUnread():
 		return plannedQuery{w.newQuery(ledger.QuerySent, w.book.Cursor), true}
-	case state.incomingCursor != nil:
+	case mayServeRequests && state.incomingCursor != nil:
 		return plannedQuery{query: w.newQuery(ledger.QueryReceived, state.incomingCursor.end)}
-	case state.incomingFrom > state.pollUntil:
+	case mayServeRequests && state.incomingFrom > state.pollUntil:
 		return plannedQuery{query: w.newQuery(ledger.QueryReceived, ledger.Checkpoint{})}
-	case state.balanceFrom != 0 || state.incomingFrom != 0:
+	case mayServeRequests && state.isRequested():
 		return plannedQuery{query: w.newBalanceQuery()}
 	case mayReadAhead && len(w.book.Unread) > 0:
 		return plannedQuery{query: w.newQuery(ledger.QuerySent, w.book.Cursor)}
@@ -250,6 +263,9 @@ func (w *wallet) advanceQueries(packet uint64, statement *ledger.Statement, netw
 		w.startSearch(statement)
 	}
 	if startsReading && w.failure == nil {
+		if packet >= state.nextIncomingFrom {
+			state.nextIncomingFrom = 0
+		}
 		state.incomingEnd, state.incomingHeight, state.incomingTime = statement.Received, statement.Height, networkTime
 		w.moveIncomingCursor(pageCursor{end: statement.Received, packet: min(packet, w.packets.last)}, statement.Received.Height)
 	}

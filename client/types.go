@@ -170,7 +170,7 @@ type Payment struct {
 	LeavesAt        time.Time `json:"leaves_at,omitzero"`
 	CancelRequested bool      `json:"cancel_requested,omitempty"`
 	PayoutID        []byte    `json:"payout,omitempty"`
-	// Code is the payment code of SignCode. SaleID is the sale that it was signed for.
+	// Code is the payment code of SignCode, until CancelRequested. SaleID is the sale that it was signed for.
 	Code   string `json:"code,omitempty"`
 	SaleID string `json:"sale_id,omitempty"`
 	// NeedsCode means that the code is void. Repeat SignCode for a new one, or call SendDirectly or Cancel.
@@ -202,6 +202,8 @@ type Balance struct {
 	IncomingHeight uint64 `json:"incoming_height,omitempty"`
 	// QueryPending is true from RequestBalance or RequestIncoming until the verified answer.
 	QueryPending bool `json:"query_pending"`
+	// QueryDelayed is true while that query waits after an outage. Another call sends it at once.
+	QueryDelayed bool `json:"query_delayed,omitempty"`
 }
 
 // IncomingKind classifies an IncomingPayment.

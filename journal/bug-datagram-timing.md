@@ -31,6 +31,6 @@ for 120 ms twice a slot. The benchmark's phones have their own sockets and no de
 **A second tester's lead** was that retransmissions still depended on that work. They did: the timer could run before the reader, so an acknowledgement that arrived in time but was read late
 caused a retransmission. In a simulation with every tenth one 70 ms late, a busy phone sent 96 datagrams and an idle one 86. A timer now waits until earlier UDP datagrams are processed, for two or three more system calls per event.
 
-**Left.** docs/protocol/phone-link.md lists what the delay does not cover. Only Linux was measured.
+**Left.** docs/protocol/phone-link.md lists what the delay does not cover, such as a stall beyond it (`connection.TestKnownIssueStallBeyondTheSendDelayShiftsDatagrams`): a process that does not run cannot send on time, and a longer delay only moves that bound. Only Linux was measured.
 
 **Tests.** `connection.TestLateHandlersShiftNoDatagram`, `TestLateReadCausesNoRetransmission`, `timedio.TestWaitForArrivalsFollowsTheDeliveryOfEarlierDatagrams` and `timedio.TestBusyGoroutineDoesNotRunBeforeADeparture`.

@@ -33,3 +33,4 @@ Phones are online for 60% of the payments, independently.
 Each defence only changes the rate: the set shrinks by the share of absent phones at each distinct payment time. None is on. What a
 user can do today is keep the wallet running and send payments as one list. The cure is a payment that names no account
 ([unlinkable-payments.md](unlinkable-payments.md)).
+`TestKnownIssueLedgerReaderIdentifiesPhones` shows this attack, that of the entry, and that on the `poisson` schedule.

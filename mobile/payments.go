@@ -45,7 +45,7 @@ func (w *Wallet) PayAllHeld(idempotencyKey string) (string, error) {
 
 // GetPayment returns one client.Payment as JSON.
 func (w *Wallet) GetPayment(idempotencyKey string) (string, error) {
-	return encodeResult(callSession(w, false, func(s *wallet.Session) (client.Payment, error) { return s.Client.GetPayment(idempotencyKey) }))
+	return encodeResult(callUnlessForked(w, func(s *wallet.Session) (client.Payment, error) { return s.Client.GetPayment(idempotencyKey) }))
 }
 
 // ListPayments returns a JSON array of client.Payment, oldest first.

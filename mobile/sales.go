@@ -27,19 +27,19 @@ func (w *Wallet) GetSale(saleID string) (string, error) {
 
 // ListSales returns a JSON array of the latest sales, oldest first.
 func (w *Wallet) ListSales() (string, error) {
-	return encodeResult(callSession(w, false, func(s *wallet.Session) ([]wallet.Sale, error) { return s.ListSales(), nil }))
+	return encodeResult(callUnlessForked(w, func(s *wallet.Session) ([]wallet.Sale, error) { return s.ListSales(), nil }))
 }
 
 // Scan acts on any code, and returns JSON with its kind and one of: request, which is only parsed; payment, which a
 // receipt has settled; sale, which a payment code answers; or carried, for any other code that this wallet now
 // carries. The answer to a balance code has only its kind, and updates GetBalance.
 func (w *Wallet) Scan(text string) (string, error) {
-	return encodeResult(callSession(w, false, func(s *wallet.Session) (wallet.ScanResult, error) { return s.Scan(text) }))
+	return encodeResult(callUnlessForked(w, func(s *wallet.Session) (wallet.ScanResult, error) { return s.Scan(text) }))
 }
 
 // GetCarried returns one client.Carried as JSON.
 func (w *Wallet) GetCarried(id string) (string, error) {
-	return encodeResult(callSession(w, false, func(s *wallet.Session) (client.Carried, error) { return s.Client.GetCarried(id) }))
+	return encodeResult(callUnlessForked(w, func(s *wallet.Session) (client.Carried, error) { return s.Client.GetCarried(id) }))
 }
 
 // DiscardCarried stops carrying a code. One that has left can still execute.
@@ -96,7 +96,7 @@ func (w *Wallet) CollectFromFurtherBuyer(code string) (string, error) {
 // CloseSale ends a sale that got no code, and returns it as JSON. arrivalID is empty, or the id of one of the sale's
 // arrivals or other_arrivals. The result is then the sale that it pays, which is a new one for a further buyer.
 func (w *Wallet) CloseSale(saleID, arrivalID string) (string, error) {
-	return encodeResult(callSession(w, false, func(s *wallet.Session) (wallet.Sale, error) {
+	return encodeResult(callUnlessForked(w, func(s *wallet.Session) (wallet.Sale, error) {
 		return s.CloseSale(saleID, arrivalID)
 	}))
 }

@@ -203,6 +203,16 @@ func (w *Wallet) acquireSession(needsStart bool) (*wallet.Session, error) {
 	}
 }
 
+// callUnlessForked is callSession for a call that states an outcome. It returns client.ErrFork after a fork.
+func callUnlessForked[T any](w *Wallet, call func(*wallet.Session) (T, error)) (T, error) {
+	return callSession(w, false, func(s *wallet.Session) (result T, err error) {
+		if s.Client.GetHealth().IsForked {
+			return result, client.ErrFork
+		}
+		return call(s)
+	})
+}
+
 // callSession runs call, which must not call w. Start, Stop and Close wait for it.
 func callSession[T any](w *Wallet, needsStart bool, call func(*wallet.Session) (T, error)) (result T, err error) {
 	session, err := w.acquireSession(needsStart)

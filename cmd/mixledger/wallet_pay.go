@@ -152,8 +152,16 @@ func (c *walletPayCommand) Run(ctx context.Context) error {
 	if summary.Status.IsFinal() && !summary.IsSettled {
 		return errors.Join(c.printCode("", reply.Payment), fmt.Errorf("the payment is %s", strings.ToLower(summary.Label)))
 	}
+	if summary.CancelRequested && !summary.Status.IsFinal() {
+		return errors.Join(c.printCode("", reply.Payment), fmt.Errorf("the payment is being cancelled, and has no code; it may still go through. "+
+			"Follow it with mixledger wallet status %s", wallet.QuoteText(summary.Key)))
+	}
 	if summary.NeedsCode {
 		return errors.Join(c.printCode("", reply.Payment), errors.New("the payment has no code yet; check the balance, and repeat this command"))
+	}
+	if summary.Code == "" && !summary.Status.IsFinal() {
+		return errors.Join(c.printCode("", reply.Payment), fmt.Errorf("the payment has no code, because this wallet sends it; do not pay again or in cash. "+
+			"Follow it with mixledger wallet status %s", wallet.QuoteText(summary.Key)))
 	}
 	return c.printCode(reply.Payment.Code, reply.Payment)
 }
