@@ -160,3 +160,8 @@ datagrams then looked like a burst, and `TestStalledEntryCostsOneSlotAndNoHandsh
 
 None of this helps a run of three minutes, in which a phone sees no burst to learn from. With bursts of 300 ms, the first 300 slots missed 0.2% on 4G, 0.3% on 3G
 and 1.0% on 2G before the change. The slot frame's median arrival moved by 2 ms at most, so the phone link does not explain the slower median of `rough-network.toml`.
+
+## Loss changes the rate on the wire
+
+`connection.TestKnownIssueLossChangesTheRateOnTheWire` shows it for retransmissions and for the probes that follow a lost one. Neither depends on payments.
+Without retransmission, 2G missed 5.25% of its slots (the table above). Without further probes, a censoring entry keeps its phones: see [bug-censoring-entry.md](bug-censoring-entry.md).
