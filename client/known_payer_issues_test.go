@@ -141,26 +141,3 @@ func TestKnownIssueRestoreUnderTheFirstReleaseIsEstimated(t *testing.T) {
 		})
 	}
 }
-
-// The lost phone paid a list and its correction from the account's own money. No payout is approved, so a row that is
-// sent is rejected.
-func TestKnownIssueCorrectionOfAPayoutRepeatsOwnMoney(t *testing.T) {
-	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-		lost, corrected := n.connectPhone(0, lossless), newOutput(11, 5)
-		rows := []Output{newOutput(10, 5), newOutput(accountCount, 5)}
-		lost.payAndConfirm("week", rows...)
-		lost.payAndConfirm("correction", corrected)
-		n.Require(lost.Close())
-		phone := n.restoreFromPhrase(0).enterPayout(rows)
-		phone.expectResolvedRows(phone.payHeldAgain, StatusConfirmed, StatusRejected)
-		_, err := phone.Pay(Order{
-			Key: "payout correction", Outputs: []Output{corrected}, PayoutID: DerivePayoutID("week"), IsKeyNew: true,
-			List: &ListLink{Key: "week", RowIDs: []int{1}},
-		})
-		n.Require(err)
-		if time.Sleep(recoveryTimeout); phone.hasStatus("payout correction", StatusRejected) {
-			err = errors.New("the wallet has sent a row that the list's correction had paid from its own money")
-		}
-		knownissue.ExpectFailure(n.t, err)
-	})
-}

@@ -69,8 +69,8 @@ func (w *wallet) newOrder(order Order) *orderbook.Order {
 		IsUntagged: order.HasRandomKey, NeedsStart: order.HasRandomKey, IsKeyNew: order.IsKeyNew, IsRepeat: order.IsRepeat,
 		MayBeRerun: order.MayBeRerun, List: (*orderbook.ListLink)(order.List.clone()),
 	}
-	if first := w.history.byKey[getListKey(added)]; first != nil && order.IsKeyNew && first.IsFirstExecution() {
-		added.FirstCompared = min(first.BaseCount, w.book.FindEarlierAttempt(first))
+	if order.IsKeyNew {
+		w.book.LinkAmendment(added, w.history.byKey[getListKey(added)])
 	}
 	for index, output := range order.Outputs {
 		added.Rows[index] = orderbook.Row{

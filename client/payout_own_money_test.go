@@ -87,3 +87,41 @@ func TestResolvedPayoutHoldsARowAfterALaterPayment(t *testing.T) {
 		phone.expectResolvedRows(phone.payAllHeld, StatusConfirmed, StatusConfirmed, StatusRejected)
 	})
 }
+
+// The lost phone paid a list and its correction from the account's own money. Account 12 is due.
+func TestCorrectionOfAPayoutHoldsTheAccountsThatOwnMoneyPaid(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		lost, corrected := n.connectPhone(0, lossless), newOutput(11, 5)
+		rows := []Output{newOutput(10, 5), newOutput(accountCount, 5)}
+		lost.payAndConfirm("week", rows...)
+		lost.payAndConfirm("correction", corrected)
+		n.Require(lost.Close())
+		phone := n.restoreFromPhrase(0).enterPayout(rows)
+		phone.expectResolvedRows(phone.payHeldAgain, StatusConfirmed, StatusRejected)
+		phone.correctPayout("first", corrected)
+		phone.payUnpaidAccounts("first", 1)
+		phone.correctPayout("second", corrected, newOutput(12, 5))
+		phone.payUnpaidAccounts("second", 1)
+		phone.payAllHeld("second")
+		phone.waitForStatus("second", StatusRejected, recoveryTimeout)
+	})
+}
+
+// The lost phone paid the corrected account from own money, but never under the key of the list.
+func TestCorrectionOfAPayoutWithAnUnusedKeyIsSent(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		lost := n.connectPhone(0, lossless)
+		lost.payAndConfirm("week before", buildList(2, 5)...)
+		n.Require(lost.Close())
+		phone := n.restoreFromPhrase(0).enterPayout(buildList(1, 5))
+		phone.waitForStatus("week", StatusRejected, recoveryTimeout)
+		phone.correctPayout("correction", newOutput(11, 5))
+		phone.waitForStatus("correction", StatusRejected, recoveryTimeout)
+	})
+}
+
+// correctPayout queues outputs as a correction of the list of enterPayout.
+func (p *testPhone) correctPayout(key string, outputs ...Output) {
+	_, err := p.Pay(Order{Key: key, Outputs: outputs, PayoutID: DerivePayoutID("week"), IsKeyNew: true, List: &ListLink{Key: "week"}})
+	p.n.Require(err)
+}

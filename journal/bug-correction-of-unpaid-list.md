@@ -7,8 +7,8 @@
 
 **Cause.** A list that has paid nobody holds no later one. Once the new phone had paid a row, it took its own execution for [the list's start](bug-correction-after-held-rows.md), and compared the correction only with later entries.
 
-**Fix.** The history also has rejected rows. Another copy's first rejected row for an account of the list now counts as its start (`FindEarlierAttempt`), both for the hold and for `pay-all`.
-That does not apply to a list that the user has declared a new week, by `pay-all` or by `--repeat` without a hold.
+**Fix.** The history also has rejected rows. Another copy's first rejected row for an account of the list now counts as its start (`findEarlierAttempt`), both for the hold and for `pay-all`.
+An exception for a declared new week [was wrong](bug-correction-after-pay-all-of-unpaid-list.md).
 
 **Cost.** If that rejection was of another list, a due row of the correction whose account was paid since then needs `dismiss` and a file of its own.
 

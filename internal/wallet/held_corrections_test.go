@@ -124,3 +124,48 @@ func TestCorrectionSkipsTheCorrectionOfAListThatPaidNobody(t *testing.T) {
 		})
 	}
 }
+
+// The lost phone's list paid nobody, so PayAllHeld of the list repeats no row. Its correction paid account 2.
+func TestCorrectionAfterPayAllOfAListThatPaidNobodyIsHeld(t *testing.T) {
+	t.Parallel()
+	inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+		lost := openSession(t, n.GetPhoneConfig(0), false)
+		payUntilFinalOrHeld(n, lost, buildListOrder("random", unknownAccount))
+		correction := buildListOrder("fix", 2)
+		correction.Corrects = "random"
+		correction, _, err := lost.PrepareCorrection(correction)
+		requireNoError(t, err)
+		payUntilFinalOrHeld(n, lost, correction)
+
+		restored := openRestoredSession(t, n, lost)
+		payUntilFinalOrHeld(n, restored, buildListOrder("list", 1, unknownAccount))
+		resolveUntilFinalOrHeld(n, restored, "list", restored.Client.PayAllHeld)
+		payUnrelated(n, restored, ledger.WindowSize)
+		if status := payAllOfCorrection(n, restored, 1, 2); status != client.StatusHeld {
+			t.Errorf("the correction is %s, expected held", status)
+		}
+		requireSpent(t, n, restored, 20)
+	})
+}
+
+// The week before had a rejected row that the list has too. The lost phone paid account 2 only in that week.
+func TestPayAllGivesACodeForADueCorrection(t *testing.T) {
+	t.Parallel()
+	inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+		lost := openSession(t, n.GetPhoneConfig(0), false)
+		payUntilFinalOrHeld(n, lost, buildListOrder("week before", 1, 2, unknownAccount))
+		restored := openRestoredSession(t, n, lost)
+		payUntilFinalOrHeld(n, restored, buildListOrder("list", 1, unknownAccount))
+		resolveUntilFinalOrHeld(n, restored, "list", restored.Client.PayAllHeld)
+		correction := must(prepareCorrection(restored, buildListOrder("fix", 1, 2)))
+		correction.IsCarried = true
+		if payment := must(restored.Pay(correction)); payment.Status != client.StatusHeld || payment.Code != "" {
+			t.Fatalf("the correction is %s with code %q, expected held without one", payment.Status, payment.Code)
+		}
+		if must(restored.Client.PayAllHeld(correction.Key)).Code == "" {
+			t.Fatal("PayAllHeld gave no code, expected one")
+		}
+		waitForOutcome(n, restored, must(restored.SendDirectly(correction.Key)).Key)
+		requireSpent(t, n, restored, 40)
+	})
+}

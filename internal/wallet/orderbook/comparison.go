@@ -22,8 +22,11 @@ const (
 
 // needsComparison concerns only the key of a payout: the ledger pays its rows once, unless they were paid without it.
 func (o *Order) needsComparison() bool {
-	return !o.IsKeyNew || len(o.PayoutID) == 0 && (o.isNewList() || o.MayBeRerun)
+	return o.hasChosenKey() || len(o.PayoutID) == 0 && (o.isNewList() || o.MayBeRerun)
 }
+
+// hasChosenKey reports whether another copy can have entered the key of the order, or that of the payout's list.
+func (o *Order) hasChosenKey() bool { return !o.IsKeyNew || o.AmendsChosenKey }
 
 // isNewList reports whether the order must not pay an account that another copy has paid.
 func (o *Order) isNewList() bool { return o.NeedsStart && !o.IsRepeat }
@@ -36,7 +39,7 @@ func (o *Order) isResolvedList() bool { return o.IsResolved && o.isList() && len
 // skipsRowsOfKey reports whether the order is a resolved payout that must not pay the rows that its key may have paid
 // without a payout.
 func (o *Order) skipsRowsOfKey() bool {
-	return o.IsResolved && o.isList() && len(o.PayoutID) > 0 && !o.IsKeyNew && !o.PaysAllAccounts
+	return o.IsResolved && o.isList() && len(o.PayoutID) > 0 && o.hasChosenKey() && !o.PaysAllAccounts
 }
 
 // needsWholeHistory reports whether the order is a resolved list from which any foreign entry may remove a row.
@@ -47,6 +50,19 @@ func (o *Order) needsWholeHistory() bool {
 
 // isAmendment reports whether the order is a retry or correction of the list with the key of o.List.
 func (o *Order) isAmendment() bool { return o.List != nil && o.List.Key != o.Key }
+
+// LinkAmendment sets what a new order with IsKeyNew is compared with, if it amends list. list is nil if it is not kept.
+func (b *Book) LinkAmendment(order, list *Order) {
+	switch {
+	case len(order.PayoutID) > 0:
+		order.AmendsChosenKey = order.isAmendment() && (list == nil || !list.IsKeyNew)
+	case list != nil && list.IsFirstExecution():
+		order.FirstCompared = min(list.BaseCount, b.findEarlierAttempt(list))
+		if list.List != nil && len(b.Unread) > 0 { // An unread entry may be an earlier attempt.
+			order.FirstCompared = min(order.FirstCompared, b.Unread[0].First)
+		}
+	}
+}
 
 func (b *Book) requireComparison(order *Order) {
 	if order.needsComparison() && b.ForeignEnd > 0 {
@@ -81,7 +97,7 @@ func (b *Book) AbandonComparisons() {
 func (b *Book) countAwaited(order *Order) uint64 {
 	// The cursor reaches the oldest entry before it returns to newer ones.
 	areRecentNext := b.Cursor.Count == 0 || b.CountUnread(b.Cursor.Count, order.ComparisonEnd) == 0
-	if areRecentNext && order.IsKeyNew && !order.isNewList() && !order.IsResolved {
+	if areRecentNext && !order.hasChosenKey() && !order.isNewList() && !order.IsResolved {
 		if b.Cursor.Count > 0 && b.PreviousCursor.Height < b.RerunHeight {
 			return 0
 		}

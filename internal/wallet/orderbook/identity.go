@@ -166,7 +166,18 @@ func (b *Book) hasUsableTag(entry *ForeignEntry, part ForeignPart) bool {
 
 // mayHaveKeyWithoutPayout reports whether an entry of Foreign may have used the key of order for the account's own money.
 // The ledger does not count those rows as a payout's. A rejected part counts, since its retry has another key.
+// The key of an amendment's list counts too, since another copy may have amended that list from own money.
 func (b *Book) mayHaveKeyWithoutPayout(order *Order) bool {
+	if order.AmendsChosenKey {
+		if list := b.config.FindOrder(order.List.Key); list == nil || b.mayHaveOwnKeyWithoutPayout(list) {
+			return true
+		}
+	}
+	return b.mayHaveOwnKeyWithoutPayout(order)
+}
+
+// mayHaveOwnKeyWithoutPayout is mayHaveKeyWithoutPayout for order.Key alone.
+func (b *Book) mayHaveOwnKeyWithoutPayout(order *Order) bool {
 	identity, recipients := b.buildIdentity(order), order.mapRecipients()
 	isToRecipient := func(row ledger.Output) bool { return recipients[row.Recipient] }
 	return slices.ContainsFunc(b.Foreign, func(entry *ForeignEntry) bool {

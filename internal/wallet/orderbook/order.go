@@ -105,6 +105,8 @@ type Order struct {
 	// the user knows to have been paid before.
 	IsKeyNew bool `json:"new_key,omitempty"`
 	IsRepeat bool `json:"repeats_accounts,omitempty"`
+	// AmendsChosenKey marks a retry or correction under a payout whose list lacks IsKeyNew. It is compared like that list.
+	AmendsChosenKey bool `json:"amends_chosen_key,omitempty"`
 	// MayBeRerun marks an order that is held if another copy has paid one of its rows.
 	MayBeRerun bool `json:"rerun,omitempty"`
 	// ComparisonEnd is not 0 while the order is to be compared with the foreign entries before that index.

@@ -61,25 +61,29 @@ func (b *Book) findListStart(order *Order) uint64 {
 	hasOwnEntry := slices.ContainsFunc(list.Rows, func(row Row) bool { return row.TransactionID != "" })
 	firstIndex, _ := b.findFirstUse(b.buildIdentity(list), hasOwnEntry)
 	if list.IsFirstExecution() {
-		return min(firstIndex, b.FindEarlierAttempt(list))
+		return min(firstIndex, b.findEarlierAttempt(list))
 	}
 	return firstIndex
 }
 
-// FindEarlierAttempt returns the lowest index of a foreign entry that failed to pay an account of list, or math.MaxUint64.
-// Such an entry holds no list, but may be this one under another key, which that copy has then amended. It is ignored if
-// the user has declared the list a new week, by PaysAllAccounts or by IsRepeat without a hold.
-func (b *Book) FindEarlierAttempt(list *Order) uint64 {
+// findEarlierAttempt returns the lowest index of a foreign part that has accounts of list and paid none of them, or
+// math.MaxUint64. It may be this list under another key, which that copy has then amended. No decision of the user excludes
+// that: PaysAllAccounts and IsRepeat only say that a part which did pay an account of list is of another week.
+func (b *Book) findEarlierAttempt(list *Order) uint64 {
 	firstIndex, recipients := uint64(math.MaxUint64), list.mapRecipients()
-	if list.List == nil || list.PaysAllAccounts || list.IsRepeat && !list.IsResolved {
+	if list.List == nil {
 		return firstIndex
 	}
 	for _, entry := range b.Foreign {
 		for _, part := range entry.Parts {
+			hasRecipient, hasPaidRecipient := false, false
 			for index, row := range part.Rows {
-				if recipients[row.Recipient] && !isPaid(part.Outcomes[index]) {
-					firstIndex = min(firstIndex, entry.Index)
+				if recipients[row.Recipient] {
+					hasRecipient, hasPaidRecipient = true, hasPaidRecipient || isPaid(part.Outcomes[index])
 				}
+			}
+			if hasRecipient && !hasPaidRecipient {
+				firstIndex = min(firstIndex, entry.Index)
 			}
 		}
 	}

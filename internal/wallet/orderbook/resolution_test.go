@@ -246,3 +246,64 @@ func TestResolvedPayoutIgnoresTheRowsOfAnotherPayout(t *testing.T) {
 		t.Errorf("the rows are %s and %s, expected confirmed and queued", order.Rows[5].Status, order.Rows[15].Status)
 	}
 }
+
+// Entry 1 has accounts 0 to 9 of the list, which began at entry 3. Its first rejectedCount rows are rejected.
+func TestCorrectionIsComparedFromAnyEarlierAttempt(t *testing.T) {
+	for name, test := range map[string]struct {
+		rejectedCount int
+		unread        []IndexRange
+		expected      uint64
+	}{
+		"paid nobody":    {10, nil, 1},
+		"paid some rows": {9, nil, 3},
+		"unread entry":   {0, []IndexRange{{2, 3}}, 2},
+	} {
+		book, list, order := buildCorrection(ledger.OutcomeConfirmed, unrelatedPart, paidPart{otherKeyRow, 0})
+		copy(book.Foreign[1].Parts[0].Outcomes, slices.Repeat([]ledger.Outcome{ledger.OutcomeInsufficientFunds}, test.rejectedCount))
+		book.Unread, list.BaseCount, list.IsRepeat = test.unread, 3, true
+		if book.LinkAmendment(order, list); order.FirstCompared != test.expected {
+			t.Errorf("%s: FirstCompared is %d, expected %d", name, order.FirstCompared, test.expected)
+		}
+	}
+}
+
+func TestCorrectionOfAPayoutAwaitsTheUnreadEntriesOfItsList(t *testing.T) {
+	for _, isKeyNew := range []bool{false, true} {
+		book, list, order := buildCorrection(ledger.OutcomeConfirmed)
+		list.IsKeyNew, list.BaseCount, book.Unread, book.ForeignEnd = isKeyNew, 1000, []IndexRange{{0, 1000}}, 1000
+		order.IsResolved, order.PaysAllAccounts, order.IsKeyNew, order.PayoutID = false, false, true, make([]byte, len(ledger.PayoutID{}))
+		book.LinkAmendment(order, list)
+		book.requireComparison(order)
+		if book.holdIfExpired(order); order.ComparisonEnd > 0 || (order.IsLimitFixed && order.Limit == 0) == isKeyNew {
+			t.Errorf("with IsKeyNew %t in the list the correction is %+v, expected Limit 0 only without it", isKeyNew, order)
+		}
+	}
+}
+
+// Only a part without a payout that starts the key makes a later tag proof of the key. This one matches by chance.
+func TestResolvedPayoutAdoptsNoRowWithoutItsKeyInOwnMoney(t *testing.T) {
+	book, order := buildResolvedList(0, 20, firstPart, paidPart{5, 9000})
+	book.Foreign[0].Parts[0].IsPayout = true
+	book.Foreign[1].Parts[0].Rows[9].Recipient = 14
+	order.IsResolved, order.PayoutID = true, make([]byte, len(ledger.PayoutID{}))
+	if book.compareOrder(order); order.Rows[14].Status != StatusQueued {
+		t.Errorf("the row is %s, expected queued", order.Rows[14].Status)
+	}
+}
+
+// A part after held rows has the tag of row 0. A cancellation with another tag would be no repeat of it for the ledger.
+func TestCancellationKeepsTheTagOfAPartAfterHeldRows(t *testing.T) {
+	m := newListModel(t, 0)
+	book := m.books[0]
+	list := m.addList(book, 4)
+	list.Rows[0].Status = StatusHeld
+	m.applyProof(book, 0)
+	sent, err := signPacket(book, 1)[0].Decode()
+	requireNoError(t, err)
+	book.Cancel(list)
+	cancellation, err := book.Transactions[0].Signed.Decode()
+	requireNoError(t, err)
+	if len(book.Transactions[0].Superseded) != 1 || cancellation.Parts[0].Tag != sent.Parts[0].Tag {
+		t.Errorf("the cancellation has the parts %+v, expected a new version with the tag of %+v", cancellation.Parts, sent.Parts)
+	}
+}
