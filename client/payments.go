@@ -69,8 +69,8 @@ func (w *wallet) newOrder(order Order) *orderbook.Order {
 		IsUntagged: order.HasRandomKey, NeedsStart: order.HasRandomKey, IsKeyNew: order.IsKeyNew, IsRepeat: order.IsRepeat,
 		MayBeRerun: order.MayBeRerun, List: (*orderbook.ListLink)(order.List.clone()),
 	}
-	if order.IsKeyNew {
-		w.book.LinkAmendment(added, w.history.byKey[getListKey(added)])
+	if first := w.history.byKey[getListKey(added)]; first != nil && order.IsKeyNew && len(order.PayoutID) == 0 {
+		added.FirstCompared = w.book.FindFirstCompared(first)
 	}
 	for index, output := range order.Outputs {
 		added.Rows[index] = orderbook.Row{
@@ -186,8 +186,8 @@ func (c *Client) SendDirectly(key string) (Payment, error) {
 // Rows that another copy is proven to have executed under the same key get that outcome, and are not paid again, also
 // if the other rows differ. Any other row whose account it has paid since the key's first use is dismissed.
 // In a list outside a payout, every remaining row whose account another copy has ever paid is held again.
-// A list under a payout dismisses nothing. If its key may have been used without a payout, every remaining row whose
-// account another copy has ever paid from the account's own money is held again.
+// A list under a payout dismisses nothing. Every remaining row whose account another copy has ever paid from the account's
+// own money is held again, unless the list has IsRepeat and its key cannot have been used without a payout.
 // It returns ErrPartlyHeld while other rows await an outcome, because those may yet be held too.
 func (c *Client) ResolveHeld(key string, payAgain bool) (Payment, error) {
 	if payAgain {

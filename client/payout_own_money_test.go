@@ -1,6 +1,7 @@
 package client
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -107,17 +108,33 @@ func TestCorrectionOfAPayoutHoldsTheAccountsThatOwnMoneyPaid(t *testing.T) {
 	})
 }
 
-// The lost phone paid the corrected account from own money, but never under the key of the list.
-func TestCorrectionOfAPayoutWithAnUnusedKeyIsSent(t *testing.T) {
-	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-		lost := n.connectPhone(0, lossless)
-		lost.payAndConfirm("week before", buildList(2, 5)...)
-		n.Require(lost.Close())
-		phone := n.restoreFromPhrase(0).enterPayout(buildList(1, 5))
-		phone.waitForStatus("week", StatusRejected, recoveryTimeout)
-		phone.correctPayout("correction", newOutput(11, 5))
-		phone.waitForStatus("correction", StatusRejected, recoveryTimeout)
-	})
+// The lost phone paid two of the three accounts under a key that no later order has.
+func TestPayoutOfAnotherKeyHoldsTheAccountsThatOwnMoneyPaid(t *testing.T) {
+	for _, isKeyNew := range []bool{false, true} {
+		t.Run(fmt.Sprint("IsKeyNew ", isKeyNew), func(t *testing.T) {
+			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+				lost := n.connectPhone(0, lossless)
+				lost.payAndConfirm("random", buildList(2, 4)...)
+				n.Require(lost.Close())
+				phone := n.restoreFromPhrase(0)
+				_, err := phone.Pay(Order{Key: "week", Outputs: buildList(3, 5), PayoutID: DerivePayoutID("week"), IsKeyNew: isKeyNew})
+				n.Require(err)
+				phone.expectResolvedRows(phone.payHeldAgain, StatusHeld, StatusHeld, StatusRejected)
+				phone.expectResolvedRows(phone.payAllHeld, StatusRejected, StatusRejected, StatusRejected)
+			})
+		})
+	}
+}
+
+func TestPayoutIsHeldByASinglePaymentOnlyAtTheAmountOfItsRow(t *testing.T) {
+	for amount, expected := range map[uint64]Status{1: StatusRejected, 5: StatusHeld} {
+		t.Run(fmt.Sprint("amount ", amount), func(t *testing.T) {
+			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+				n.connectPhone(0, lossless).payAndConfirm("purchase", newOutput(10, amount))
+				n.replaceKey().enterPayout(buildList(3, 5)).waitForStatus("week", expected, recoveryTimeout)
+			})
+		})
+	}
 }
 
 // correctPayout queues outputs as a correction of the list of enterPayout.

@@ -107,7 +107,8 @@ type Order struct {
 	// SignCode does the same, but signs the first code on the earlier proofs, if they account for every transaction.
 	// It is also held if a list of another copy has ever paid one of its accounts, unless IsRepeat is set.
 	HasRandomKey bool
-	// IsRepeat says that the user knows the accounts of an order with HasRandomKey to have been paid before.
+	// IsRepeat says that the user knows the accounts of an order with HasRandomKey to have been paid before. Without
+	// it, a list under a payout is held if another copy has paid one of its accounts without a payout.
 	IsRepeat bool
 	// IsKeyNew says that Key was drawn at random for this order, so that no other copy of the wallet can have entered it.
 	// Any other order waits until the wallet has read the transactions of other copies, and is held if it may be one.

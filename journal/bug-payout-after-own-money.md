@@ -14,10 +14,10 @@
 **Further finds,** by a language-model tester on real processes. The payout was not held after a key replacement, if the ID's transaction was undisclosed, or if only a retry had paid, so every row was paid twice.
 `resolve pay` paid a list of one row again, and dismissed a due row whose account a later payout had paid. The hold required a paid part with a derivable tag, and the resolution counted every later part as the ID's.
 
-The payout is now held whenever the ID may have been used for own money (`mayHaveKeyWithoutPayout`). `resolve pay` then confirms the proven rows, and holds every other account that own money has paid. It dismisses nothing, and ignores
+The payout is now held whenever the ID may have been used for own money (`mayRepeatOwnMoney`). `resolve pay` then confirms the proven rows, and holds every other account that own money has paid. It dismisses nothing, and ignores
 other payouts. The command and the page offer `pay-all` for the rest.
 
-**Cost.** `resolve pay` waits for the whole history. After a replaced key's own payment to one of its accounts, or an undisclosed transaction, every payout with an ID needs `pay-all`. On a restored wallet, a payout with an ID waits two slots per part of an earlier list: at most 85 minutes (calculated). One without an ID does not wait, and the ledger still pays its rows once.
+**Cost.** `resolve pay` waits for the whole history. After a replaced key's own payment to one of its accounts, or an undisclosed transaction, every payout with an ID needs `pay-all`. On a restored wallet, a payout with an ID waits two slots per part of an earlier list: at most 85 minutes (calculated). [A later fix](bug-payout-correction-after-own-money.md) extends that to lists without an ID, and exempts purchases.
 
 **Tests.** `TestPayoutIsHeldIfItsKeyHasPaidOwnMoney`, `TestPayoutWaitsForTheUnreadPaymentOfItsKey`, `TestPayoutWithAnUnusedKeyIsSentOnceTheHistoryIsRead`, client/payout_own_money_test.go,
 `TestResolvedPayoutIgnoresTheRowsOfAnotherPayout`, `TestHeldPayoutOffersPayAll`.

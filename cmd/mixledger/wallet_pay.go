@@ -66,7 +66,7 @@ func (f *paymentFlags) followPayment(ctx context.Context, command wallet.Command
 			"if no other copy has paid any held row of this list, as in a new week, with pay-all", wallet.QuoteText(summary.Key)), err)
 	case summary.IsHeldPayoutList():
 		return errors.Join(fmt.Errorf("the held rows may have been paid without the payout; mixledger wallet status %[1]s lists them. Run mixledger "+
-			"wallet resolve %[1]s with pay, which holds again each row that this ID may have paid from your own money; with dismiss; "+
+			"wallet resolve %[1]s with pay, which holds again each row that another copy may have paid from your own money; with dismiss; "+
 			"or, if no held row was paid from your own money, with pay-all", wallet.QuoteText(summary.Key)), err)
 	case summary.Status == client.StatusHeld:
 		return errors.Join(newHeldError(summary.Key), err)

@@ -20,13 +20,13 @@ const (
 	recentEntryCount = 32
 )
 
-// needsComparison concerns only the key of a payout: the ledger pays its rows once, unless they were paid without it.
+// needsComparison concerns only own money for a payout: the ledger pays its rows once, unless they were paid without it.
 func (o *Order) needsComparison() bool {
-	return o.hasChosenKey() || len(o.PayoutID) == 0 && (o.isNewList() || o.MayBeRerun)
+	return !o.IsKeyNew || o.isNewPayoutList() || len(o.PayoutID) == 0 && (o.isNewList() || o.MayBeRerun)
 }
 
-// hasChosenKey reports whether another copy can have entered the key of the order, or that of the payout's list.
-func (o *Order) hasChosenKey() bool { return !o.IsKeyNew || o.AmendsChosenKey }
+// isNewPayoutList reports whether the order must not pay an account that another copy has paid without a payout.
+func (o *Order) isNewPayoutList() bool { return len(o.PayoutID) > 0 && o.isList() && !o.IsRepeat }
 
 // isNewList reports whether the order must not pay an account that another copy has paid.
 func (o *Order) isNewList() bool { return o.NeedsStart && !o.IsRepeat }
@@ -36,10 +36,10 @@ func (o *Order) isList() bool { return len(o.Rows) > 1 || o.List != nil }
 // isResolvedList reports whether the user has released rows of which other copies may have paid only some.
 func (o *Order) isResolvedList() bool { return o.IsResolved && o.isList() && len(o.PayoutID) == 0 }
 
-// skipsRowsOfKey reports whether the order is a resolved payout that must not pay the rows that its key may have paid
-// without a payout.
+// skipsRowsOfKey reports whether the order is a resolved payout that must not pay the rows that its key or another
+// copy may have paid without a payout.
 func (o *Order) skipsRowsOfKey() bool {
-	return o.IsResolved && o.isList() && len(o.PayoutID) > 0 && o.hasChosenKey() && !o.PaysAllAccounts
+	return o.IsResolved && o.isList() && len(o.PayoutID) > 0 && o.needsComparison() && !o.PaysAllAccounts
 }
 
 // needsWholeHistory reports whether the order is a resolved list from which any foreign entry may remove a row.
@@ -51,17 +51,16 @@ func (o *Order) needsWholeHistory() bool {
 // isAmendment reports whether the order is a retry or correction of the list with the key of o.List.
 func (o *Order) isAmendment() bool { return o.List != nil && o.List.Key != o.Key }
 
-// LinkAmendment sets what a new order with IsKeyNew is compared with, if it amends list. list is nil if it is not kept.
-func (b *Book) LinkAmendment(order, list *Order) {
-	switch {
-	case len(order.PayoutID) > 0:
-		order.AmendsChosenKey = order.isAmendment() && (list == nil || !list.IsKeyNew)
-	case list != nil && list.IsFirstExecution():
-		order.FirstCompared = min(list.BaseCount, b.findEarlierAttempt(list))
-		if list.List != nil && len(b.Unread) > 0 { // An unread entry may be an earlier attempt.
-			order.FirstCompared = min(order.FirstCompared, b.Unread[0].First)
-		}
+// FindFirstCompared returns Order.FirstCompared for an amendment of list outside a payout.
+func (b *Book) FindFirstCompared(list *Order) uint64 {
+	if !list.IsFirstExecution() {
+		return 0
 	}
+	firstIndex := min(list.BaseCount, b.findEarlierAttempt(list))
+	if list.List != nil && len(b.Unread) > 0 { // An unread entry may be an earlier attempt.
+		return min(firstIndex, b.Unread[0].First)
+	}
+	return firstIndex
 }
 
 func (b *Book) requireComparison(order *Order) {
@@ -97,7 +96,7 @@ func (b *Book) AbandonComparisons() {
 func (b *Book) countAwaited(order *Order) uint64 {
 	// The cursor reaches the oldest entry before it returns to newer ones.
 	areRecentNext := b.Cursor.Count == 0 || b.CountUnread(b.Cursor.Count, order.ComparisonEnd) == 0
-	if areRecentNext && !order.hasChosenKey() && !order.isNewList() && !order.IsResolved {
+	if areRecentNext && order.IsKeyNew && !order.isNewList() && !order.isNewPayoutList() && !order.IsResolved {
 		if b.Cursor.Count > 0 && b.PreviousCursor.Height < b.RerunHeight {
 			return 0
 		}
@@ -144,7 +143,7 @@ func (b *Book) compareOrder(order *Order) {
 		b.adoptForeignOutcomes(order, true)
 		b.adoptForeignRows(order) // A retry may have paid a row that the order's own part did not.
 		b.adoptForeignOutcomes(order, false)
-		if order.isResolvedList() && !order.PaysAllAccounts || order.skipsRowsOfKey() && b.mayHaveKeyWithoutPayout(order) {
+		if order.isResolvedList() && !order.PaysAllAccounts || order.skipsRowsOfKey() && b.mayRepeatOwnMoney(order) {
 			b.holdPaidAccounts(order, 0)
 		} else if order.isResolvedList() && order.isAmendment() {
 			b.holdPaidAccounts(order, b.findListStart(order))
@@ -155,7 +154,7 @@ func (b *Book) compareOrder(order *Order) {
 		return
 	}
 	if len(order.PayoutID) > 0 {
-		if !isComplete || b.mayHaveKeyWithoutPayout(order) {
+		if !isComplete || b.mayRepeatOwnMoney(order) {
 			order.Limit, order.IsLimitFixed = 0, true
 		}
 		return

@@ -164,27 +164,25 @@ func (b *Book) hasUsableTag(entry *ForeignEntry, part ForeignPart) bool {
 	return len(part.Tag) > 0 && entry.Index >= b.KeyStart
 }
 
-// mayHaveKeyWithoutPayout reports whether an entry of Foreign may have used the key of order for the account's own money.
-// The ledger does not count those rows as a payout's. A rejected part counts, since its retry has another key.
-// The key of an amendment's list counts too, since another copy may have amended that list from own money.
-func (b *Book) mayHaveKeyWithoutPayout(order *Order) bool {
-	if order.AmendsChosenKey {
-		if list := b.config.FindOrder(order.List.Key); list == nil || b.mayHaveOwnKeyWithoutPayout(list) {
-			return true
-		}
-	}
-	return b.mayHaveOwnKeyWithoutPayout(order)
-}
-
-// mayHaveOwnKeyWithoutPayout is mayHaveKeyWithoutPayout for order.Key alone.
-func (b *Book) mayHaveOwnKeyWithoutPayout(order *Order) bool {
+// mayRepeatOwnMoney reports whether an entry of Foreign may have paid rows of order, a payout, from the account's own
+// money, which the ledger does not count as the payout's. A part that may be of the order's key counts even if it was
+// rejected, since its retry has another key. A single payment of another amount is no row of a new list of several.
+func (b *Book) mayRepeatOwnMoney(order *Order) bool {
 	identity, recipients := b.buildIdentity(order), order.mapRecipients()
-	isToRecipient := func(row ledger.Output) bool { return recipients[row.Recipient] }
+	countsAnyAmount := order.isAmendment() || len(order.Rows) == 1
+	mayRepeat := func(entry *ForeignEntry, part ForeignPart) bool {
+		for index, row := range part.Rows {
+			_, isEqual := identity.rowIndexes[row]
+			isComparable := isEqual || recipients[row.Recipient] && (countsAnyAmount || len(part.Rows) > 1)
+			if isComparable && (order.isNewPayoutList() && isPaid(part.Outcomes[index]) || !order.IsKeyNew && !b.hasUsableTag(entry, part)) {
+				return true
+			}
+		}
+		return identity.isFirstPart(part) || identity.hasTagOfFirstRow(part)
+	}
 	return slices.ContainsFunc(b.Foreign, func(entry *ForeignEntry) bool {
-		return len(entry.Parts) == 0 || slices.ContainsFunc(entry.Parts, func(part ForeignPart) bool {
-			return !part.IsPayout && (identity.isFirstPart(part) || identity.hasTagOfFirstRow(part) ||
-				!b.hasUsableTag(entry, part) && slices.ContainsFunc(part.Rows, isToRecipient))
-		})
+		return len(entry.Parts) == 0 ||
+			slices.ContainsFunc(entry.Parts, func(part ForeignPart) bool { return !part.IsPayout && mayRepeat(entry, part) })
 	})
 }
 

@@ -34,9 +34,12 @@ func TestUnexplainedEntryDelaysAnUnstartedListOnlyAfterTheReplyLag(t *testing.T)
 // The other copy has made one payment before the payout is entered, and 100 transactions then follow.
 func TestPayoutIsNotHeldForAForeignEntryThatCannotHaveExecutedIt(t *testing.T) {
 	for name, testCase := range map[string]struct {
-		isRead, isKeyNew bool
-		expected         Status
-	}{"read": {true, false, StatusQueued}, "new key": {false, true, StatusQueued}, "unread": {false, false, StatusHeld}} {
+		isRead, isKeyNew, isRepeat bool
+		expected                   Status
+	}{
+		"read": {true, false, true, StatusQueued}, "new key": {false, true, true, StatusQueued},
+		"unread": {false, false, true, StatusHeld}, "new key without IsRepeat": {false, true, false, StatusHeld},
+	} {
 		m := newListModel(t, 0)
 		book, other := m.books[0], m.books[1]
 		m.addOrder(other)
@@ -45,6 +48,7 @@ func TestPayoutIsNotHeldForAForeignEntryThatCannotHaveExecutedIt(t *testing.T) {
 		book.ApplyProof(Proof{Page: ledger.Page{Start: account.Sent}, End: account.Sent, Window: &account.Sequences})
 		payout := newOrder(1000, "payout", 2)
 		payout.PayoutID, payout.IsKeyNew = make([]byte, len(ledger.PayoutID{})), testCase.isKeyNew
+		payout.IsRepeat = testCase.isRepeat // The other copy's payment is to the same account.
 		if book.AddOrder(payout); testCase.isRead {
 			book.ReadPage(0, &ledger.Page{Sent: m.entries}, false)
 		}

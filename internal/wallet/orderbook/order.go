@@ -101,12 +101,10 @@ type Order struct {
 	NeedsStart bool `json:"needs_start,omitempty"`
 	// HasStarted is set once the ledger has accepted one.
 	HasStarted bool `json:"started,omitempty"`
-	// IsKeyNew marks a Key that no other copy can have entered. IsRepeat marks an order with NeedsStart whose accounts
+	// IsKeyNew marks a Key that no other copy can have entered. IsRepeat marks a list whose accounts
 	// the user knows to have been paid before.
 	IsKeyNew bool `json:"new_key,omitempty"`
 	IsRepeat bool `json:"repeats_accounts,omitempty"`
-	// AmendsChosenKey marks a retry or correction under a payout whose list lacks IsKeyNew. It is compared like that list.
-	AmendsChosenKey bool `json:"amends_chosen_key,omitempty"`
 	// MayBeRerun marks an order that is held if another copy has paid one of its rows.
 	MayBeRerun bool `json:"rerun,omitempty"`
 	// ComparisonEnd is not 0 while the order is to be compared with the foreign entries before that index.

@@ -99,7 +99,7 @@ func (b *Book) hasWithheldEntry() bool {
 // A payout takes only the confirmations of parts without a payout.
 func (b *Book) adoptForeignRows(order *Order) {
 	isPayout := len(order.PayoutID) > 0
-	if isPayout && (!order.skipsRowsOfKey() || !b.mayHaveKeyWithoutPayout(order)) {
+	if isPayout && (!order.skipsRowsOfKey() || !b.mayRepeatOwnMoney(order)) {
 		return
 	}
 	parts, outputs := b.listPartsSinceStart(order), order.ListOutputs(0, len(order.Rows))

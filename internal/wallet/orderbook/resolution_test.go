@@ -258,24 +258,35 @@ func TestCorrectionIsComparedFromAnyEarlierAttempt(t *testing.T) {
 		"paid some rows": {9, nil, 3},
 		"unread entry":   {0, []IndexRange{{2, 3}}, 2},
 	} {
-		book, list, order := buildCorrection(ledger.OutcomeConfirmed, unrelatedPart, paidPart{otherKeyRow, 0})
+		book, list, _ := buildCorrection(ledger.OutcomeConfirmed, unrelatedPart, paidPart{otherKeyRow, 0})
 		copy(book.Foreign[1].Parts[0].Outcomes, slices.Repeat([]ledger.Outcome{ledger.OutcomeInsufficientFunds}, test.rejectedCount))
 		book.Unread, list.BaseCount, list.IsRepeat = test.unread, 3, true
-		if book.LinkAmendment(order, list); order.FirstCompared != test.expected {
-			t.Errorf("%s: FirstCompared is %d, expected %d", name, order.FirstCompared, test.expected)
+		if index := book.FindFirstCompared(list); index != test.expected {
+			t.Errorf("%s: FirstCompared is %d, expected %d", name, index, test.expected)
 		}
 	}
 }
 
-func TestCorrectionOfAPayoutAwaitsTheUnreadEntriesOfItsList(t *testing.T) {
-	for _, isKeyNew := range []bool{false, true} {
-		book, list, order := buildCorrection(ledger.OutcomeConfirmed)
-		list.IsKeyNew, list.BaseCount, book.Unread, book.ForeignEnd = isKeyNew, 1000, []IndexRange{{0, 1000}}, 1000
-		order.IsResolved, order.PaysAllAccounts, order.IsKeyNew, order.PayoutID = false, false, true, make([]byte, len(ledger.PayoutID{}))
-		book.LinkAmendment(order, list)
+// Entry 0 has paid accounts 0 to 9 under another key.
+func TestPayoutWithANewKeyIsHeldOnlyByOwnMoney(t *testing.T) {
+	for name, test := range map[string]struct {
+		change   func(book *Book, order *Order)
+		expected Status
+	}{
+		"own money":      {func(*Book, *Order) {}, StatusHeld},
+		"confirmed":      {func(_ *Book, order *Order) { order.IsRepeat = true }, StatusQueued},
+		"single payment": {func(_ *Book, order *Order) { order.Rows = order.Rows[:1] }, StatusQueued},
+		"other accounts": {func(_ *Book, order *Order) { order.Rows = order.Rows[10:] }, StatusQueued},
+		"earlier payout": {func(book *Book, _ *Order) { book.Foreign[0].Parts[0].IsPayout = true }, StatusQueued},
+		"long history":   {func(book *Book, _ *Order) { book.Foreign, book.Unread = nil, []IndexRange{{0, 1000}} }, StatusHeld},
+	} {
+		book, order := buildResolvedList(0, 20, paidPart{otherKeyRow, 0})
+		book.ForeignEnd, book.NextSequence = 1000, 1000
+		order.IsKeyNew, order.PayoutID, order.parts = true, make([]byte, len(ledger.PayoutID{})), nil
+		test.change(book, order)
 		book.requireComparison(order)
-		if book.holdIfExpired(order); order.ComparisonEnd > 0 || (order.IsLimitFixed && order.Limit == 0) == isKeyNew {
-			t.Errorf("with IsKeyNew %t in the list the correction is %+v, expected Limit 0 only without it", isKeyNew, order)
+		if book.holdIfExpired(order); order.ComparisonEnd > 0 || order.summarizeRows() != test.expected {
+			t.Errorf("%s: the payout is %s with ComparisonEnd %d, expected %s and 0", name, order.summarizeRows(), order.ComparisonEnd, test.expected)
 		}
 	}
 }
@@ -285,7 +296,7 @@ func TestResolvedPayoutAdoptsNoRowWithoutItsKeyInOwnMoney(t *testing.T) {
 	book, order := buildResolvedList(0, 20, firstPart, paidPart{5, 9000})
 	book.Foreign[0].Parts[0].IsPayout = true
 	book.Foreign[1].Parts[0].Rows[9].Recipient = 14
-	order.IsResolved, order.PayoutID = true, make([]byte, len(ledger.PayoutID{}))
+	order.IsResolved, order.IsRepeat, order.PayoutID = true, true, make([]byte, len(ledger.PayoutID{}))
 	if book.compareOrder(order); order.Rows[14].Status != StatusQueued {
 		t.Errorf("the row is %s, expected queued", order.Rows[14].Status)
 	}
