@@ -137,6 +137,22 @@ func TestPayoutIsHeldByASinglePaymentOnlyAtTheAmountOfItsRow(t *testing.T) {
 	}
 }
 
+// The first phone's code leaves the second one's sequence number free, so no collision reveals the list.
+func TestPayoutChecksTheAccountForAnotherCopysOwnMoney(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		second := n.restoreFromPhrase(0)
+		second.checkBalance()
+		n.Require(second.Close())
+		first := n.connectPhone(0, lossless)
+		_, err := first.SignCode(Order{Key: "purchase", Outputs: []Output{newOutput(1, 1)}, IsKeyNew: true}, "")
+		n.Require(err)
+		first.payAndConfirm("week", buildList(3, 5)...)
+		n.Require(first.Close())
+		second.start().enterPayout(buildList(3, 5))
+		second.expectResolvedRows(second.payHeldAgain, StatusConfirmed, StatusConfirmed, StatusConfirmed)
+	})
+}
+
 // correctPayout queues outputs as a correction of the list of enterPayout.
 func (p *testPhone) correctPayout(key string, outputs ...Output) {
 	_, err := p.Pay(Order{Key: key, Outputs: outputs, PayoutID: DerivePayoutID("week"), IsKeyNew: true, List: &ListLink{Key: "week"}})

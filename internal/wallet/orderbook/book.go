@@ -66,7 +66,7 @@ type Account struct {
 	NextSequence uint64 `json:"next_sequence,omitempty"`
 	// ProvenHeight is at least the height of each of the ProvenCount entries, or 0 if it is unknown.
 	ProvenHeight uint64 `json:"proven_height,omitempty"`
-	// NeedsCheck keeps orders with IsUntagged from being signed until a new proof has accounted for every entry.
+	// NeedsCheck keeps orders with needsCheck from being signed until a new proof has accounted for every entry.
 	NeedsCheck bool `json:"needs_check,omitempty"`
 	// FirstUnchecked exempts the orders with a lower Number from NeedsCheck, so later orders cannot starve them.
 	FirstUnchecked uint64 `json:"first_unchecked,omitempty"`
@@ -182,9 +182,9 @@ func (b *Book) AddOrder(order *Order) {
 	b.holdIfExpired(order)
 }
 
-// RequireCheck makes order wait for a new proof if it has IsUntagged.
+// RequireCheck makes order wait for a new proof if it has needsCheck.
 func (b *Book) RequireCheck(order *Order) {
-	if order.IsUntagged && (!b.NeedsCheck || order.Number < b.FirstUnchecked) {
+	if order.needsCheck() && (!b.NeedsCheck || order.Number < b.FirstUnchecked) {
 		b.NeedsCheck, b.FirstUnchecked = true, order.Number
 	}
 }

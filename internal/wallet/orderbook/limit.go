@@ -27,11 +27,17 @@ func (b *Book) isBlocked(order *Order, sequence uint64) bool {
 	return !b.Synchronized || b.awaitsCheck(order) || b.awaitsComparison(order) || sequence > b.getLimit(order)
 }
 
-// awaitsCheck reports whether an order with IsUntagged needs a proof. Its first code needs no new one, since the phone
+// needsCheck reports whether the order waits for a new proof. The ledger does not refuse a payout's list whose rows another
+// copy has paid without the payout, so only a proof before its first transaction shows that.
+func (o *Order) needsCheck() bool {
+	return o.IsUntagged || len(o.PayoutID) > 0 && o.isList() && o.needsComparison() && !o.IsResolved && o.IsUnstarted()
+}
+
+// awaitsCheck reports whether an order with needsCheck lacks a proof. Its first code needs no new one, since the phone
 // may be offline, but every entry that is already proven must be explained. After its check, only the transactions
 // that the phone is sending may be unexplained, so that a lost answer does not pause a list.
 func (b *Book) awaitsCheck(order *Order) bool {
-	if !order.IsUntagged {
+	if !order.needsCheck() {
 		return false
 	}
 	unexplainedCount := b.countUnexplained()
