@@ -7,15 +7,11 @@ and the mistyped one as rejected. `--corrects` then paid the corrected account a
 
 **Cause.** An amendment has `IsKeyNew`, so under a payout `needsComparison` was false. [The test for own money](bug-payout-after-own-money.md) was never applied to its list's key.
 
-**Further finds,** by a second language-model tester on real processes. A restored phone also paid those rows again by a payout without an ID, by `retry --payout`, under a new ID, and by a correction of an amount.
-After a key replacement, one purchase from a payee held every later week's payout.
-
 **Fix.** The rule for the wallet's own payments now covers those of other copies (`mayRepeatOwnMoney`). Without `--repeat`, any list, retry or correction under a payout is held if another copy has paid one of its accounts from own money,
 whatever its key. A payment of one row at another amount does not hold a new list of several rows. `resolve pay` sends the other accounts, and `pay-all` every row.
 
-**What failed first.** A correction was compared by the key of its list. That fixed the first case and none of the further ones.
+**What failed first.** A correction was compared by the key of its list. That fixed this case, but not a payout [with another ID](bug-payout-with-another-id-after-own-money.md).
 
 **Cost.** On a restored wallet a payout list without an ID also waits for the history. If another copy has paid a list to its accounts from own money, each later payout needs `--repeat` or `pay-all`.
-If that list had one row, another amount, and another ID or a replaced key, the wallet takes it for a purchase.
 
-**Tests.** `TestCorrectionOfAPayoutHoldsTheAccountsThatOwnMoneyPaid`, `TestPayoutOfAnotherKeyHoldsTheAccountsThatOwnMoneyPaid`, `TestPayoutIsHeldByASinglePaymentOnlyAtTheAmountOfItsRow`, `TestPayoutWithANewKeyIsHeldOnlyByOwnMoney`.
+**Tests.** `TestCorrectionOfAPayoutHoldsTheAccountsThatOwnMoneyPaid`, `TestPayoutWithANewKeyIsHeldOnlyByOwnMoney`.

@@ -12,4 +12,4 @@
 
 **Limit.** A code waits for no proof, and another copy can pay after the check. Only an execution rule could refuse those: the ledger checks no recipients of a payout against own money.
 
-**Test.** `TestPayoutChecksTheAccountForAnotherCopysOwnMoney`.
+**Tests.** `TestPayoutChecksTheAccountForAnotherCopysOwnMoney`, `TestStaleCopyHoldsAPayoutWhoseKeyPaidOwnMoney`.
