@@ -6,8 +6,11 @@
 and so cannot confirm them. `--disk-is-current` completes the upgrade. After a move with one pass no flag is needed.
 
 **Cause.** `hasOverwrittenKeyFile` holds for a write over a minute after the file's birth, whatever votes follow. Copies reply as stale, so a third of the stake withholds the quorum that makes the others trusted.
-[The earlier entry](bug-restored-disks-fork.md#backups-from-before-the-upgrade) says that the flag is needed only if two-thirds are affected.
 
-**Guide.** It, the changelog and `restart show` advise the flag only for a directory that was copied after its last vote, so none of them covers this operator.
+**Why it stays.** Any rule that accepts this directory loses a detection. Take a directory that was copied twice with `cp -r`, and was then started and has run until time t. Take also a backup whose keys were copied at the same two instants,
+whose `data/` was copied at that start, and which was refreshed at t with `cp -ru`. Each file has the same contents and birth time in both, and was last written at a copy or at about t. The key file's times
+refuse that backup today, and a quorum of such backups would otherwise revert saved blocks. The original needs only a flag. No code was tried.
+
+**Guide.** It, the changelog and `restart show` advised the flag only for a directory that was copied after its last vote. They now cover this operator.
 
 **Test.** `TestKnownIssueOriginalWithAnOverwrittenKeyFileCountsAsACopy`.

@@ -93,7 +93,7 @@ I first wrote them at the first start. A language-model tester then went back to
 (`TestEndToEndEarlierDirectoryGetsItsOriginFilesOnlyAtTheApproval`).
 
 **Cost.** Such a directory also counts as a copy after `chown`, `chmod` or a hard link between its last vote and that approval, with a clock that was over two slots and 15 s ahead, or if its
-chain had failed rounds for that long. Only if two-thirds of the stake is affected does the upgrade need `--disk-is-current`. `localnet` passes it.
+chain had failed rounds for that long. The upgrade needs `--disk-is-current` if two-thirds of the stake is affected, or [a third if all validators stop together](bug-overwritten-key-file.md). `localnet` passes it.
 
 **Boundary.** If the clock shows the time of the last block during the copy, contents and times equal an original's, and no check can tell them apart
 (`TestKnownIssueCopyOfAnEarlierReleaseUnderASlowClockIsNotDetected`).

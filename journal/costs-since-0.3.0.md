@@ -10,7 +10,7 @@ Each `bug-*.md` has the reasons. docs/performance.md has the alternating runs of
 - A validator that keeps crashing returns to the routes after each start. A layer without a healthy member keeps its degraded ones. Renaming a validator needs new keys.
 - Validators with a round trip of 0.8 to 1 s no longer mix. A faulty mix that lengthens its round trip delays replies by up to 1 s a slot, in place of 0.42 s.
 - While no exit is live, blocks wait for the degraded ones. A quorum of a past roster's keys, if they were not erased, can halt the chain until one restart.
-- A removed validator is safe to stop one block later. Each snapshot is hashed once more, and a `Status` has 32 B more. A directory of 0.3.0 counts as a copy after `cp`, `chown`, `chmod` or an overwrite of its key file, until its operator approves the upgrade.
+- A removed validator is safe to stop one block later. Each snapshot is hashed once more, and a `Status` has 32 B more. A directory of 0.3.0 counts as a copy after `cp`, `chown`, `chmod` or an overwrite of its key file, until its operator approves the upgrade. If a third of the stake is affected and all validators stop together, the upgrade needs `--disk-is-current`.
 - Disk: two more fsyncs a block off the replica's goroutine, and on it one in 0.75 s while a height stays open after a vote (not measured).
 - An unreadable page that blocks a write to the block log is overwritten, also if its read error would have passed. Its blocks are fetched again.
 - Latency: a block's fsync now precedes the prevote, and no longer overlaps the collection of prevotes (not measured).

@@ -100,7 +100,9 @@ func InstallGenesis(directory, genesisPath, allocationPath string) error {
 	if err != nil {
 		return err
 	}
-	wereUnused, isCopy := hasUnusedMarker(directory, key.PublicKey()), DetectCopy(directory)
+	// An earlier release's marker is empty. Origin files beside it are those of another init, whose files were overwritten.
+	wereUnused := hasUnusedMarker(directory, key.PublicKey())
+	isCopy := DetectCopy(directory) || isEmptyFile(filepath.Join(directory, KeysDirectory, unusedMarkerFile))
 	if err := removeUnusedMarker(directory); err != nil {
 		return err
 	}
@@ -143,6 +145,11 @@ func hasUnusedMarker(directory string, key chain.VoteKey) bool {
 	var member chain.Member
 	descriptor, err := textfile.ReadFile(filepath.Join(directory, DescriptorFile), textfile.MaxSettingsSize)
 	return err == nil && json.Unmarshal(textfile.Decode(descriptor), &member) == nil && member.VoteKey == key
+}
+
+func isEmptyFile(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.Size() == 0
 }
 
 // removeUnusedMarker durably removes unusedMarkerFile if it exists.

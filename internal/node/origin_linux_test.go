@@ -367,29 +367,43 @@ func TestInodeGenerationsOfTwoFilesDiffer(t *testing.T) {
 }
 
 // A second `cp -r` of data/ rewrites each of its files, and no key.
-func TestKnownIssueRefreshedBackupOfTheDataDirectoryAloneIsNotDetected(t *testing.T) {
+func TestRefreshedBackupOfTheDataDirectoryAloneIsACopy(t *testing.T) {
+	const name = "data/transitions.log"
 	directory := createEarlierDirectory(t)
-	requireFixtureStep(t, "create an empty log", writeFile(directory, "data/transitions.log", nil))
-	var violation error
+	requireFixtureStep(t, "create an empty log", writeFile(directory, name, nil))
 	if delayFileTimes(t, filepath.Join(directory, DataDirectory), earlierGenesisDelay+time.Second, false); !DetectCopy(directory) {
-		violation = errors.New("the backup counts as the original")
+		t.Fatal("the backup counts as the original")
 	}
-	knownissue.ExpectFailure(t, violation)
+	time.Sleep(clockTick)
+	requireFixtureStep(t, "persist", persistLogOverwrite(directory))
+	if callStatx = unix.Statx; !DetectCopy(directory) {
+		t.Error("the backup counts as the original after a start has replaced the log")
+	}
+}
+
+func TestNewOrAppendedLogMarksNoCopy(t *testing.T) {
+	for content, isNewFile := range map[string]bool{"": true, "entry": false} {
+		directory := createEarlierDirectory(t)
+		requireFixtureStep(t, "create the log", writeFile(directory, "data/evidence.log", []byte(content)))
+		delayFileTimes(t, "evidence.log", time.Hour, isNewFile)
+		time.Sleep(clockTick)
+		if requireFixtureStep(t, "persist", persistLogOverwrite(directory)); DetectCopy(directory) {
+			t.Errorf("with content %q the original counts as a copy", content)
+		}
+	}
 }
 
 // As with `cp -a`, the files of the new directory keep their inodes. An earlier release's marker is empty.
-func TestKnownIssueKeysOfAnEarlierInitOverANewInitAreNoCopy(t *testing.T) {
+func TestKeysOfAnEarlierInitOverANewInitAreACopy(t *testing.T) {
 	backup, directory := initTestDirectory(t), initTestDirectory(t)
 	requireFixtureStep(t, "imitate 0.3.0", writeFile(backup, "keys/unused", nil))
 	for _, name := range []string{"keys/unused", "keys/identity.json", "keys/mix.json", DescriptorFile} {
 		content, err := os.ReadFile(filepath.Join(backup, name))
 		requireFixtureStep(t, "restore "+name, errors.Join(err, os.WriteFile(filepath.Join(directory, name), content, 0o600)))
 	}
-	var violation error
-	if err := installFixtureGenesis(directory); err == nil && !DetectCopy(directory) {
-		violation = errors.New("the restored keys count as the original")
+	if requireFixtureStep(t, "install", installFixtureGenesis(directory)); !DetectCopy(directory) {
+		t.Error("the restored keys count as the original")
 	}
-	knownissue.ExpectFailure(t, violation)
 }
 
 // The key file was overwritten two minutes after its birth, and eight before the last slot.

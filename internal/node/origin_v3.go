@@ -2,9 +2,11 @@ package node
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
@@ -43,7 +45,7 @@ func hasRestoredSigningFile(directory string) bool {
 		}
 	}
 	// Each start rewrites the newer file, and only a vote rewrites the older one.
-	return lateCount == 2 || hasOverwrittenKeyFile(directory, genesis.GetSlotStart(lastSlot))
+	return lateCount == 2 || hasOverwrittenKeyFile(directory, genesis.GetSlotStart(lastSlot)) || hasOverwrittenEmptyLog(directory)
 }
 
 // maxFileCreationTime bounds the time from the birth of a small file to its last write.
@@ -53,10 +55,45 @@ const maxFileCreationTime = time.Minute
 // does that. A backup that is refreshed in place does, and its signing files then have the times of a vote.
 func hasOverwrittenKeyFile(directory string, lastSlotStart time.Time) bool {
 	path := filepath.Join(directory, KeysDirectory, identityFile)
+	modifiedAt, _, err := readFileTimes(path)
+	return err == nil && modifiedAt.After(lastSlotStart) || isModifiedAfterBirth(path, maxFileCreationTime)
+}
+
+// maxEmptyFileCreationTime bounds the difference between the birth and modification times of a file that was never written.
+const maxEmptyFileCreationTime = time.Second
+
+// hasOverwrittenEmptyLog reports whether an empty log was modified after its birth. Each start of every release replaces
+// these logs by new files, and only appends to them. A backup of DataDirectory that is refreshed in place truncates them.
+func hasOverwrittenEmptyLog(directory string) bool {
+	return slices.ContainsFunc([]string{"evidence.log", "transitions.log"}, func(name string) bool {
+		path := filepath.Join(directory, DataDirectory, name)
+		return isEmptyFile(path) && isModifiedAfterBirth(path, maxEmptyFileCreationTime)
+	})
+}
+
+// isModifiedAfterBirth reports whether the file at path was modified over maxDelay after a known birth time.
+func isModifiedAfterBirth(path string, maxDelay time.Duration) bool {
 	identity, identityErr := readFileIdentity(path)
 	modifiedAt, _, err := readFileTimes(path)
-	return identityErr == nil && err == nil && (modifiedAt.After(lastSlotStart) ||
-		identity.BirthTime > 0 && modifiedAt.Sub(time.Unix(0, identity.BirthTime)) > maxFileCreationTime)
+	return identityErr == nil && err == nil && identity.BirthTime > 0 && modifiedAt.Sub(time.Unix(0, identity.BirthTime)) > maxDelay
+}
+
+// persistLogOverwrite must precede replica.Open, which replaces the logs. If hasOverwrittenEmptyLog holds, it durably gives
+// the signing files a new change time, so that hasRestoredSigningFile holds at each start until the next vote.
+func persistLogOverwrite(directory string) error {
+	if !hasOverwrittenEmptyLog(directory) {
+		return nil
+	}
+	for _, name := range [...]string{signer.FileName + ".0", signer.FileName + ".1"} {
+		file, err := os.Open(filepath.Join(directory, DataDirectory, name))
+		if err == nil {
+			err = errors.Join(file.Chmod(0o600), file.Sync(), file.Close())
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("mark %s as restored: %w", name, err)
+		}
+	}
+	return nil
 }
 
 // readLastSlot returns the slot of the last stored block, or 0 if there is no readable one.

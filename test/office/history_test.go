@@ -279,17 +279,17 @@ func TestEndToEndHistorySurvivesLossesReplacementsAndDamage(t *testing.T) {
 		)
 	}
 	wipeMember(h.members[3])
-	// The status counts a damaged or partly fetched segment as not whole while its file still exists.
-	for _, m := range h.members {
-		h.waitForStatus("early blocks deleted", []*historyMember{m}, func(status node.Status) bool {
+	// WholeCount omits a segment that is unsurveyed, or was fetched since its survey, although its file exists.
+	h.waitForStatus("early blocks deleted everywhere", h.members, func(status node.Status) bool {
+		for _, m := range h.members {
 			for start := uint64(0); start <= segmentStart; start += segmentLength {
 				if _, err := os.Lstat(m.getDataPath(formatSegmentName(start))); !errors.Is(err, os.ErrNotExist) {
 					return false
 				}
 			}
-			return holdsShare(status) && status.History.SegmentCount-status.History.WholeCount > int(earlyHeight/segmentLength)
-		})
-	}
+		}
+		return holdsShare(status) && status.History.SegmentCount-status.History.WholeCount > int(earlyHeight/segmentLength)
+	})
 
 	t.Log("during the repair of a replaced validator, shares are damaged and another disk is wiped")
 	h.replaceMember(4, "new-1")

@@ -72,7 +72,7 @@ func describeDiskRisk(status replica.Status) string {
 		"  Stop the validator, delete data/signing.0 and data/signing.1, and start it again.\n"
 	switch {
 	case status.DiskIsCopy:
-		return "  The directory is a copy. If it was moved after the validator last ran, approve with --disk-is-current.\n" + advice
+		return "  The directory is a copy. If it was only moved, while stopped, and never restored, approve with --disk-is-current.\n" + advice
 	case status.Disk == protocol.DiskUnchecked.String():
 		return "  A missing member may know later blocks, so start every member if you can.\n" +
 			"  Validators that lost their disks follow this one only if you approve with --disk-is-current.\n" + advice
