@@ -47,3 +47,11 @@ Testers' 866 workbooks, most of them made to be ambiguous, gave these verdicts i
 | A rate, as in "Unit: 10 USD per person" | 896cefa exempted 10 and 100 before "per" or "each", and still refused "10 USD/person". "Unit: 10 USD per row" can also be a scale, so no suffix decides it | The same |
 
 "Kenyan money" is still paid, like other slang: "mobile money" is common in clean titles.
+
+## Open: an unnamed currency in the header row
+
+**Found by** a language-model tester, with `payout approve`, `payout run` and `wallet pay-list` on four validators.
+
+A list is paid in USD if "Paid in local currency" is a cell of its header row, or if `--amount-column` selects "Amount (local currency)". The same note one row higher is refused, as are "Paid in KES" and "Amount (KES)".
+`collectMentions` skips `addUnnamedCurrency` for the header row, and `listHeaderUnits` never calls it. 0.3.0 accepts these files too.
+A fix must still accept an empty column named "Currency". `TestKnownIssueUnnamedCurrencyInTheHeaderRowIsIgnored` is expected to fail.

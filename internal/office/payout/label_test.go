@@ -324,3 +324,25 @@ func TestAnyNumberAfterInOrUnitIsAPossibleScale(t *testing.T) {
 		requireResult(t, title, buildTitledList(title), dollarOptions, "total 50.00.")
 	}
 }
+
+func TestKnownIssueUnnamedCurrencyInTheHeaderRowIsIgnored(t *testing.T) {
+	for _, test := range []struct{ header, amountColumn string }{
+		{"account,amount,Paid in %s", ""}, {"account,amount,,Note: all amounts are in %s", ""}, {"account,Amount (%s)", "Amount (%s)"},
+	} {
+		t.Run(test.header, func(t *testing.T) {
+			readList := func(currency string) string {
+				options := dollarOptions
+				options.AmountColumn = strings.ReplaceAll(test.amountColumn, "%s", currency)
+				return describeResult([]byte(strings.ReplaceAll(test.header, "%s", currency)+fillAccounts("\n$A,50")), options)
+			}
+			if result := readList("KES"); !strings.Contains(result, `"KES", but the network's currency`) {
+				t.Fatalf("with KES the result is %q, expected a refusal", result)
+			}
+			var violation error
+			if result := readList("local currency"); strings.HasPrefix(result, "total ") {
+				violation = errors.New("the file is accepted with the " + result)
+			}
+			knownissue.ExpectFailure(t, violation)
+		})
+	}
+}
