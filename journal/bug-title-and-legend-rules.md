@@ -55,3 +55,10 @@ Testers' 866 workbooks, most of them made to be ambiguous, gave these verdicts i
 A list is paid in USD if "Paid in local currency" is a cell of its header row, or if `--amount-column` selects "Amount (local currency)". The same note one row higher is refused, as are "Paid in KES" and "Amount (KES)".
 `collectMentions` skips `addUnnamedCurrency` for the header row, and `listHeaderUnits` never calls it. 0.3.0 accepts these files too.
 A fix must still accept an empty column named "Currency". `TestKnownIssueUnnamedCurrencyInTheHeaderRowIsIgnored` is expected to fail.
+
+## Open: punctuation hides a multiplier
+
+**Found by** a language-model tester, with `payout approve`, `payout run` and `wallet pay-list` on four validators.
+
+Under "Unit: 1000 (USD)" or "Figures in 1,000 (USD)", the amounts are paid unscaled. `payout check` also accepts "Unit: 1000 - USD" and, on a PKR network, "Unit: Rs. 1000". a18b39e refused all four; it accepted "Unit: Ksh. 1000" too.
+`multiplier` allows only a comma, a space or an underscore between the number and the currency. `TestKnownIssuePunctuationBetweenAMultiplierAndItsCurrencyHidesTheScale` is expected to fail.

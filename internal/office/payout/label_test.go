@@ -346,3 +346,18 @@ func TestKnownIssueUnnamedCurrencyInTheHeaderRowIsIgnored(t *testing.T) {
 		})
 	}
 }
+
+func TestKnownIssuePunctuationBetweenAMultiplierAndItsCurrencyHidesTheScale(t *testing.T) {
+	requireResult(t, "no punctuation", buildTitledList("Unit: 1000 USD"), dollarOptions, "row 1: the file names the currency")
+	for title, networkCode := range map[string]string{
+		"Unit: 1000 (USD)": "USD", `"Figures in 1,000 (USD)"`: "USD", "Unit: 1000 - USD": "USD", "Unit: Rs. 1000": "PKR", "Unit: Ksh. 1000": "KES",
+	} {
+		t.Run(title, func(t *testing.T) {
+			var violation error
+			if result := describeResult(buildTitledList(title), buildOptions(networkCode)); strings.HasPrefix(result, "total ") {
+				violation = errors.New("the file is accepted with the " + result)
+			}
+			knownissue.ExpectFailure(t, violation)
+		})
+	}
+}
