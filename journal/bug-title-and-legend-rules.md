@@ -62,3 +62,11 @@ A fix must still accept an empty column named "Currency". `TestKnownIssueUnnamed
 
 Under "Unit: 1000 (USD)" or "Figures in 1,000 (USD)", the amounts are paid unscaled. `payout check` also accepts "Unit: 1000 - USD" and, on a PKR network, "Unit: Rs. 1000". a18b39e refused all four; it accepted "Unit: Ksh. 1000" too.
 `multiplier` allows only a comma, a space or an underscore between the number and the currency. `TestKnownIssuePunctuationBetweenAMultiplierAndItsCurrencyHidesTheScale` is expected to fail.
+
+## Open: a date or a total is taken for a scale
+
+**Found by** a language-model tester, with `payout approve` and `wallet pay-list` on four validators.
+
+"Payout in USD 10 January 2027" and "Total in USD 10,400" refuse a clean list as naming the currency "in USD 10", while 11 January and 1,200 are paid. `multiplier` ends its number at a word boundary, also inside a longer number.
+"Business Unit: 1000", and "Unit 4" beside "USD", are refused because any "unit" counts as the amounts'. a18b39e accepted all four. The header `amount (USD)` does not help; deleting the text does.
+`TestKnownIssueDateTotalOrUnitNumberIsTakenForAScale` is expected to fail.

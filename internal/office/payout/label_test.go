@@ -361,3 +361,10 @@ func TestKnownIssuePunctuationBetweenAMultiplierAndItsCurrencyHidesTheScale(t *t
 		})
 	}
 }
+
+func TestKnownIssueDateTotalOrUnitNumberIsTakenForAScale(t *testing.T) {
+	for _, title := range []string{"Payout in USD 11 January 2027", `"Total in USD 1,200"`} {
+		requireResult(t, title, buildTitledList(title), dollarOptions, "total 50.00.")
+	}
+	expectWrongRefusal(t, "Payout in USD 10 January 2027", "Payout in USD 10/01/2027", `"Total in USD 10,400"`, "Business Unit: 1000", "Cash for work,Unit 4,USD")
+}
