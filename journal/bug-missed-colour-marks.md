@@ -18,4 +18,4 @@ cell now counts only if its fill distinguishes a row, and an empty sample is a l
 **A false refusal.** A pink note that is merged over several rows, with an empty column between it and the list, refused those rows. It now marks none, and its text is shown. A bright red one still marks its rows: a language-model tester's "left camp" passed while every red was exempt. `TestPinkSideNoteMarksNoRow`.
 
 **A legend's empty sample in another shade than the row's cell was ignored** (a language-model tester), since the fills had to be equal. Any fill that distinguishes a cell of some rows now makes it a legend, and so does a text that is only a word such as "cancelled".
-[A signature field is exempt](bug-title-and-legend-rules.md). `TestColourOfAnEmptyCellCountsWithALegend`.
+A filled signature field beside such a word counts too: [its exemption paid a cancelled row](bug-title-and-legend-rules.md). `TestColourOfAnEmptyCellCountsWithALegend`.

@@ -48,25 +48,27 @@ Testers' 866 workbooks, most of them made to be ambiguous, gave these verdicts i
 
 "Kenyan money" is still paid, like other slang: "mobile money" is common in clean titles.
 
-## Open: an unnamed currency in the header row
+## The header row, punctuation and ordinary numbers
 
-**Found by** a language-model tester, with `payout approve`, `payout run` and `wallet pay-list` on four validators.
+**Found by** a language-model tester, with `payout approve`, `payout run` and `wallet pay-list` on four validators. The second and third cases came with 26e9f9f.
 
-A list is paid in USD if "Paid in local currency" is a cell of its header row, or if `--amount-column` selects "Amount (local currency)". The same note one row higher is refused, as are "Paid in KES" and "Amount (KES)".
-`collectMentions` skips `addUnnamedCurrency` for the header row, and `listHeaderUnits` never calls it. 0.3.0 accepts these files too.
-A fix must still accept an empty column named "Currency". `TestKnownIssueUnnamedCurrencyInTheHeaderRowIsIgnored` is expected to fail.
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| A list was paid in USD with "Paid in local currency" in its header row, or with `--amount-column "Amount (local currency)"`, also in 0.3.0 | The header row was searched for named currencies only | The names of the amount column and of empty columns are searched like a title. An empty column "Currency" is exempt | `TestUnnamedCurrencyInTheHeaderRowIsRefused` |
+| "Unit: 1000 (USD)" and "Unit: Rs. 1000" were paid unscaled | `multiplier` allowed only a comma, a space or an underscore beside the currency | Any punctuation may surround a power of ten | `TestPunctuationBetweenAMultiplierAndItsCurrencyHidesNoScale` |
+| "Payout in USD 10 January 2027", "Total in USD 10,400" and "Business Unit: 1000" refused a clean list | A number ended at any word boundary, and every number counted | Only a whole number counts. Dates, years, a total's figure and a department's number do not | `TestDateTotalOrUnitNumberIsNoScale` |
+| "Currency of payment: USD" and "Week 2 Currency: USD Round 3" refused a clean list | The exempt field had too few forms | It has some more | `TestCurrencyFieldMayHaveASuffixOrPrecedeAnotherField` |
+| For the title row `Project, Currency, Date`, the problem offered the header `amount (USD)`, which did not help | A row's first mention hid a later declaration | The declaration is reported, with deletion as its only remedy | `TestColumnNameIsOfferedOnlyIfItIsARemedy` |
 
-## Open: punctuation hides a multiplier
+The testers' 1,201 workbooks, 527 marked and 674 clean, gave these verdicts in `payout check`:
 
-**Found by** a language-model tester, with `payout approve`, `payout run` and `wallet pay-list` on four validators.
+| rules | marked, but accepted | clean, but refused |
+|---|---|---|
+| a18b39e | 130 | 73 |
+| 26e9f9f | 70 | 176 |
+| these | 22 | 122 |
 
-Under "Unit: 1000 (USD)" or "Figures in 1,000 (USD)", the amounts are paid unscaled. `payout check` also accepts "Unit: 1000 - USD" and, on a PKR network, "Unit: Rs. 1000". a18b39e refused all four; it accepted "Unit: Ksh. 1000" too.
-`multiplier` allows only a comma, a space or an underscore between the number and the currency. `TestKnownIssuePunctuationBetweenAMultiplierAndItsCurrencyHidesTheScale` is expected to fail.
+These rules accept no marked file that either earlier version refused, and refuse no clean file that 26e9f9f accepted.
+They still refuse 57 clean files that a18b39e accepted, of the three kinds above: 15 for a filled field beside bands, and 42 for a word for currency or a number after "Unit" or "in".
 
-## Open: a date or a total is taken for a scale
-
-**Found by** a language-model tester, with `payout approve` and `wallet pay-list` on four validators.
-
-"Payout in USD 10 January 2027" and "Total in USD 10,400" refuse a clean list as naming the currency "in USD 10", while 11 January and 1,200 are paid. `multiplier` ends its number at a word boundary, also inside a longer number.
-"Business Unit: 1000", and "Unit 4" beside "USD", are refused because any "unit" counts as the amounts'. a18b39e accepted all four. The header `amount (USD)` does not help; deleting the text does.
-`TestKnownIssueDateTotalOrUnitNumberIsTakenForAScale` is expected to fail.
+**Cost.** An empty column such as "Amount in local currency" needs the header `amount (USD)`.

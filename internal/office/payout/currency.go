@@ -53,6 +53,10 @@ func newUnitFinder(layout *layout, options Options) unitFinder {
 	finder.addMentions(layout.headerRow, layout.table.Name, options.Currency)
 	finder.addUnnamedCurrency(layout.headerRow, layout.table.Name, options.Currency)
 	finder.sheetMentionCount = len(finder.mentions)
+	// A currency column can say which currency "Amount (local currency)" means. A rate in the same name cannot.
+	if unit := findUnnamedCurrency(layout.names[layout.amount], options.Currency); unit != "" {
+		finder.mentions = append(finder.mentions, mention{layout.headerRow, unit, len(finder.headerUnits) > 0})
+	}
 	for index, name := range layout.names {
 		finder.unmapped[index].hasOtherValue = properNameHeader.MatchString(normalizeName(name))
 	}
@@ -86,7 +90,7 @@ func (r *listReader) collectMentions(row sheet.Row) {
 	}
 	r.describeSurroundingText(row.Number, rowText)
 	r.units.addMentions(row.Number, rowText, r.options.Currency)
-	if row.Number != r.layout.headerRow {
+	if row.Number != r.layout.headerRow || !labelHeader.MatchString(normalizeName(rowText)) {
 		r.units.addUnnamedCurrency(row.Number, rowText, r.options.Currency)
 	}
 	r.marks.collectLegend(row, rowText)
@@ -118,7 +122,7 @@ func (f *unitFinder) addMentions(row int, text string, network amount.Currency) 
 	for index, unit := range listMentions(text, network) {
 		f.mentions = append(f.mentions, mention{row, unit, index == 0 && declaration.MatchString(text) && !signOff.MatchString(text)})
 	}
-	if unit := findScale(text, network); unit != "" {
+	if unit := findScale(totalFigure.ReplaceAllString(text, "$1"), network); unit != "" {
 		f.mentions = append(f.mentions, mention{row, unit, true})
 	}
 }
@@ -213,12 +217,16 @@ func (r *listReader) checkUnits(payments []record) {
 			unit.problem = fmt.Sprintf("the currency is %q, but %s %q; a file has one currency, and nothing is converted, so if the amount is in %[3]s, write only that code", unit.spellings[index], owner, currency.Code)
 		}
 	}
-	refusedRows := make(map[int]bool)
+	// A row has one problem. That of a declaration takes precedence, since no column name is a remedy for it.
+	refusedRows, declarationRows := make(map[int]bool), make(map[int]bool)
+	for _, other := range mentions {
+		declarationRows[other.row] = declarationRows[other.row] || other.isDeclaration && !currency.HasUnit(other.unit)
+	}
 	for index, other := range mentions {
 		mayBeOther := func(unit *statedUnit) bool {
 			return !slices.ContainsFunc(unit.spellings, func(text string) bool { return !amount.CanBeOneCurrency(text, other.unit) })
 		}
-		if !refusedRows[other.row] && !currency.HasUnit(other.unit) && (other.isDeclaration || slices.ContainsFunc(units, mayBeOther)) {
+		if !refusedRows[other.row] && !currency.HasUnit(other.unit) && (other.isDeclaration || !declarationRows[other.row] && slices.ContainsFunc(units, mayBeOther)) {
 			refusedRows[other.row] = true
 			remedy := "delete that text"
 			if index < r.units.sheetMentionCount {

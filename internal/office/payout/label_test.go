@@ -221,7 +221,11 @@ func expectWrongRefusal(t *testing.T, titles ...string) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			knownissue.ExpectFailure(t, list.Validate())
+			violation := list.Validate()
+			if result := describeResult(buildTitledList(title), dollarOptions); violation != nil && !strings.Contains(result, "row 1: the file names the currency") {
+				t.Fatalf("the result is %q, expected a refusal of the title's currency", result)
+			}
+			knownissue.ExpectFailure(t, violation)
 		})
 	}
 }
@@ -235,7 +239,8 @@ func TestKnownIssueWordForCurrencyOrRateInATitleRefusesACleanList(t *testing.T) 
 		"Unit: 100 USD per household", "Unit: 10 USD per person", "Unit: 100.00 USD each", "Unit: 10 USD/person",
 		"USD is the local currency", `"Paid in USD, not in local currency"`, "Amounts in USD; agents exchange them for local currency",
 		"All rows are in the same currency,Week 2", "No change in the currency rate: 130",
-		"Unit: 10 USD for each person", "Paid in 10 USD notes", "Transfer value per unit: 10 USD", "Cash is handed out in tens and twenties")
+		"Unit: 10 USD for each person", "Paid in 10 USD notes", "Currency in USD", "Payout in USD 100 households",
+		"Transfer value per unit: 10 USD", "Cash is handed out in tens and twenties")
 }
 
 func TestOversizedHeaderIsRefused(t *testing.T) {
@@ -325,46 +330,73 @@ func TestAnyNumberAfterInOrUnitIsAPossibleScale(t *testing.T) {
 	}
 }
 
-func TestKnownIssueUnnamedCurrencyInTheHeaderRowIsIgnored(t *testing.T) {
+func TestUnnamedCurrencyInTheHeaderRowIsRefused(t *testing.T) {
 	for _, test := range []struct{ header, amountColumn string }{
 		{"account,amount,Paid in %s", ""}, {"account,amount,,Note: all amounts are in %s", ""}, {"account,Amount (%s)", "Amount (%s)"},
+		{"account,Amount in %s at 130 per USD", "Amount in %s at 130 per USD"},
 	} {
-		t.Run(test.header, func(t *testing.T) {
-			readList := func(currency string) string {
-				options := dollarOptions
-				options.AmountColumn = strings.ReplaceAll(test.amountColumn, "%s", currency)
-				return describeResult([]byte(strings.ReplaceAll(test.header, "%s", currency)+fillAccounts("\n$A,50")), options)
-			}
-			if result := readList("KES"); !strings.Contains(result, `"KES", but the network's currency`) {
-				t.Fatalf("with KES the result is %q, expected a refusal", result)
-			}
-			var violation error
-			if result := readList("local currency"); strings.HasPrefix(result, "total ") {
-				violation = errors.New("the file is accepted with the " + result)
-			}
-			knownissue.ExpectFailure(t, violation)
-		})
+		for _, currency := range []string{"KES", "local currency", "LCY"} {
+			options, header := dollarOptions, strings.ReplaceAll(test.header, "%s", currency)
+			options.AmountColumn = strings.ReplaceAll(test.amountColumn, "%s", currency)
+			requireResult(t, header, []byte(header+fillAccounts("\n$A,50")), options, "but the network's currency")
+		}
 	}
+	for _, text := range []string{
+		"account,amount,Currency\n$A,50", "account,amount,Payment currency\n$A,50", "account,amount (USD),Paid in local currency\n$A,50",
+		"account,amount,Amount in local currency\n$A,50.00,50.00",
+	} {
+		requireResult(t, text, []byte(fillAccounts(text)), dollarOptions, "total 50.00.")
+	}
+	options := dollarOptions
+	options.AmountColumn = "Amount (local currency)"
+	requireResult(t, "currency column", []byte(fillAccounts("account,Amount (local currency),Currency\n$A,50,USD")), options, "total 50.00.")
 }
 
-func TestKnownIssuePunctuationBetweenAMultiplierAndItsCurrencyHidesTheScale(t *testing.T) {
-	requireResult(t, "no punctuation", buildTitledList("Unit: 1000 USD"), dollarOptions, "row 1: the file names the currency")
+func TestPunctuationBetweenAMultiplierAndItsCurrencyHidesNoScale(t *testing.T) {
 	for title, networkCode := range map[string]string{
 		"Unit: 1000 (USD)": "USD", `"Figures in 1,000 (USD)"`: "USD", "Unit: 1000 - USD": "USD", "Unit: Rs. 1000": "PKR", "Unit: Ksh. 1000": "KES",
+		"Unit: 1000 USD": "USD", "Unit: [1000 USD]": "USD", `"Unit: USD (1,000)"`: "USD", "Figures in USD (1000)": "USD", "Unit: 1000/=": "KES",
+		"Unit: Tk. 1000": "BDT", "Unit: 1000 Pak Rupees": "PKR",
 	} {
-		t.Run(title, func(t *testing.T) {
-			var violation error
-			if result := describeResult(buildTitledList(title), buildOptions(networkCode)); strings.HasPrefix(result, "total ") {
-				violation = errors.New("the file is accepted with the " + result)
-			}
-			knownissue.ExpectFailure(t, violation)
-		})
+		requireResult(t, title, buildTitledList(title), buildOptions(networkCode), "row 1: the file names the currency")
 	}
 }
 
-func TestKnownIssueDateTotalOrUnitNumberIsTakenForAScale(t *testing.T) {
-	for _, title := range []string{"Payout in USD 11 January 2027", `"Total in USD 1,200"`} {
+func TestDateTotalOrUnitNumberIsNoScale(t *testing.T) {
+	for _, title := range []string{
+		"Payout in USD 11 January 2027", `"Total in USD 1,200"`, "Payout in USD 10 January 2027", "Payout in USD 10/01/2027", `"Total in USD 10,400"`,
+		"Business Unit: 1000", "Cash for work,Unit 4,USD", `"Total in USD 1,000"`, "Payout in 2027 USD", `"Budget in USD 10,400 for week 2"`,
+	} {
 		requireResult(t, title, buildTitledList(title), dollarOptions, "total 50.00.")
 	}
-	expectWrongRefusal(t, "Payout in USD 10 January 2027", "Payout in USD 10/01/2027", `"Total in USD 10,400"`, "Business Unit: 1000", "Cash for work,Unit 4,USD")
+	for _, title := range []string{
+		"Figures in USD 1000 10 January 2027", "10 January 2027 in 1000 USD", "Business Unit: 1000; Unit: 1000", "Business unit: 1000 USD", "Unit 1000,USD",
+		`"Total in USD 1,000s"`, "Total in USD 000", "Total in thousands 1200", "Unit: 10 USD 2027", "Unit 4,USD,in 1000",
+	} {
+		requireResult(t, title, buildTitledList(title), dollarOptions, "row 1: the file names the currency")
+	}
+	options := dollarOptions
+	options.AmountColumn = "Total in USD 1000"
+	requireResult(t, "column name", []byte(fillAccounts("account,Total in USD 1000\n$A,50")), options, "row 2: the currency is")
+}
+
+func TestCurrencyFieldMayHaveASuffixOrPrecedeAnotherField(t *testing.T) {
+	for _, title := range []string{"Currency of payment: %s", "Currency used: %s", "Currency/Devise: %s", "Week 2 Currency: %s", "Week 2 Currency: %s Date: 8 January"} {
+		for currency, expected := range map[string]string{"USD": "total 50.00.", "local": "row 1: the file names the currency"} {
+			requireResult(t, title+currency, buildTitledList(strings.ReplaceAll(title, "%s", currency)), dollarOptions, expected)
+		}
+	}
+}
+
+func TestColumnNameIsOfferedOnlyIfItIsARemedy(t *testing.T) {
+	for title, isRemedy := range map[string]bool{
+		"Project,Currency,Date": false, "Paid in KES; figures in thousands": false, "Paid in local currency": true,
+		"Kenya week 2: paid in the same currency": true, "\"Paid in local\ncurr.\"": true,
+	} {
+		result := describeResult(buildTitledList(title), dollarOptions)
+		renamedResult := describeResult([]byte(title+fillAccounts("\naccount,amount (USD)\n$A,50")), dollarOptions)
+		if !strings.Contains(result, "delete that text") || strings.Contains(result, "name the column") != isRemedy || strings.HasPrefix(renamedResult, "total ") != isRemedy {
+			t.Errorf("%s: the result is %q, and %q with amount (USD); expected isRemedy = %t", title, result, renamedResult, isRemedy)
+		}
+	}
 }

@@ -12,10 +12,11 @@ import (
 )
 
 const (
-	currencyWords = `currency|ccy|curr?\.?|devise|monnaie|moneda|moeda|währung|valuta|валюта|(?:ال)?عملة|para birimi`
+	currencyWords    = `currency|ccy|curr?\.?|devise|monnaie|moneda|moeda|währung|valuta|валюта|(?:ال)?عملة|para birimi`
+	monthWords       = `jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?|sep(?:t|tember)?|oct(?:ober)?|(?:nov|dec)(?:ember)?`
+	frenchMonthWords = `janvier|février|mars|avril|mai|juin|juillet|août|septembre|octobre|novembre|décembre`
 	// periodWords start a date.
-	periodWords = `(?:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?|sep(?:t|tember)?|oct(?:ober)?|(?:nov|dec)(?:ember)?|` +
-		`week|month|quarter|round|cycle|q[1-4]|20\d\d)\b`
+	periodWords = `(?:` + monthWords + `|week|month|quarter|round|cycle|q[1-4]|20\d\d)\b`
 	// scaleWords make an amount a multiple or a fraction of the currency.
 	scaleWords = `cents?|centimes|centavos|céntimos|pence|fils|piast(?:er|re)s|kobo|paisa|paise|(?:minor|smallest) units?|` +
 		`tens|hundreds|thousands?|millions?|lakhs?|milliers|millones|'?000'?s?|x ?10+|k`
@@ -23,6 +24,10 @@ const (
 	unitLabel     = `(?:units?|unités?|unidade?s?)(?: of measure| of| de)?[ _:=,(]*`
 	inLabel       = `(?:in|en|em)[ _:(]+`
 	groupedNumber = `((?:\d+(?:[,.'’/ ] ?\d+)*|ten|(?:one |a )?(?:hundred|thousand|million))(?: ?(?:` + scaleWords + `|mn?|['’]?s))?)(?: of| de)?`
+	// powerOfTen captures a multiplier that any punctuation may surround. numberEnd follows the last digit of a number.
+	powerOfTen  = `(1[0,.'’ ]*0(?: ?(?:` + scaleWords + `)|['’]?s)?|0[.,]0*1)`
+	punctuation = `[\s\pZ\pP=|]*`
+	numberEnd   = `(?:$|[^\pL\d,.'’]|[,.'’](?:\D|$))`
 	// maxMentionTextSize bounds the text of one row that is searched for currencies.
 	maxMentionTextSize = 8192
 	// maxSurroundingTextSize bounds the text of all title and footer rows.
@@ -48,11 +53,19 @@ var (
 	// phraseStart matches the text before a word that no number can precede.
 	phraseStart = regexp.MustCompile(`(?:^|[,;:]\s|\s[–-]\s)$`)
 	// multiplier matches, in a result of maskTerms, a number that may scale the amounts, in its one group that is not
-	// empty: any beside a currency after "Unit" or "in", and 1000 or more without one. "in USD 8 January" has none.
+	// empty: any beside a currency after "Unit" or "in", a power of ten also across punctuation, and 1000 or more without a currency.
 	multiplier = regexp.MustCompile(`(?i)(?:^|\PL)(?:` +
 		unitLabel + `(?:` + groupedNumber + `,?[ _]*` + maskedCurrency + `|` + maskedCurrency + ` ?` + groupedNumber + `)|` +
-		inLabel + `(?:` + groupedNumber + `[ _]*` + maskedCurrency + `|` + maskedCurrency + ` ?(1[0,.'’ ]*0)(?:s|\b))|` +
-		`(?:` + unitLabel + `|` + inLabel + `)(1[0,.'’ ]*000)['’]?s?(?:[);]|[,.] |\.?$))`)
+		inLabel + `(?:` + groupedNumber + `[ _]*` + maskedCurrency + `|` + maskedCurrency + `(?:\.? *` + powerOfTen + numberEnd + `| *\(` + powerOfTen + `\)))|` +
+		unitLabel + punctuation + maskedCurrency + punctuation + powerOfTen + numberEnd + `|` +
+		`(?:` + unitLabel + `|` + inLabel + `)` + punctuation + `(?:` + powerOfTen + punctuation + maskedCurrency + `|` +
+		`(1[0,.'’ ]*000)['’]?s?(?:[)\];]|/[=-]|[,.] |\.?$| \pL+[. ]` + maskedCurrency + `))|` +
+		unitLabel + `[a-z]{1,2}\.? ?(1[0,.'’ ]*000)$)`) // an unlisted symbol, as in "Unit: Tk. 1000"
+	// otherNumber matches, in a result of maskTerms, a date, a year or the number of a department.
+	otherNumber = regexp.MustCompile(`(?i)\b(?:\d\d?[/.-]\d\d?[/.-](?:20)?[2-9]\d|[0-3]?\d (?:` + monthWords + `|` + frenchMonthWords + `)|20[2-9]\d)\b|` +
+		`\b(?:business|housing) unit[ :,]+\d+(?:$|[,;] )|\bunits?(?::?,)? \d?[1-9],? ` + maskedCurrency)
+	// totalFigure matches a whole text such as "Total in USD 1,000", and captures it without the figure.
+	totalFigure = regexp.MustCompile(`(?i)^((?:grand )?total(?: amount)? in (?:[\pL\p{Sc}]+ |\p{Sc}))[1-9][\d,. ]*$`)
 	// numberOne matches the only multiplier that is no scale.
 	numberOne = regexp.MustCompile(`^1(?:[.,]00?)?$`)
 	// frenchMarch matches a date whose month also spells millions of ARS.
@@ -209,6 +222,7 @@ func findMultiplier(text string, terms []amount.Term, network amount.Currency) s
 		}
 		return ""
 	})
+	masked = otherNumber.ReplaceAllStringFunc(masked, func(match string) string { return strings.Repeat("z", len(match)-1) + ";" })
 	for _, match := range multiplier.FindAllStringSubmatchIndex(masked, -1) {
 		if group := slices.DeleteFunc(match[2:], func(offset int) bool { return offset < 0 }); !numberOne.MatchString(text[group[0]:group[1]]) {
 			return strings.Trim(text[match[0]:match[1]], " ([),;.")

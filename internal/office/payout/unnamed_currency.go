@@ -22,21 +22,23 @@ const (
 	maskedCountry  = countryMask + `+`
 	// neutralSentences select no currency, or that of the network's country.
 	neutralSentences = `(?:all )?(?:(?:rows|amounts|payments) )?(?:are )?(?:paid )?(?:in )?(?:the )?` +
-		`(?:(?:same|one|network|` + maskedCurrency + `|` + maskedCountry + `(?:['’]s)?) currency(?: only)?|(?:` + currencyWords + `) (?:of|d[eoau]) ` + maskedCountry + `)|` +
+		`(?:(?:network|` + maskedCurrency + `|` + maskedCountry + `(?:['’]s)?) currency(?: only)?|(?:` + currencyWords + `) (?:of|d[eoau]) ` + maskedCountry + `)|` +
+		`(?:^(?:paid )?|(?:all (?:(?:rows|amounts|payments) )?|(?:rows|amounts|payments) )(?:are )?(?:paid )?)(?:in )?(?:the )?(?:same|one) currency(?: only)?|` +
 		`no currency conversion(?: applies)?|currency conversion does not apply|(?:(?:transfert|paiement)s? )?(?:en )?monnaie électronique`
 )
 
 var (
 	// currencyNoun matches a word for currency, in its one group that is not empty.
-	currencyNoun = regexp.MustCompile(`(?i)(currenc(?:y|ies)|währung|валют|para birim)|\pL[ _\p{Pd}]+(curr)\b|` +
+	currencyNoun = regexp.MustCompile(`(?i)(currenc(?:y|ies)|währung|валют|para birim)|\pL[ _|\p{Pd}]+(curr)\b|` +
 		`(?:^|\PL)([clf]cy|(?:devise|monnaie|moneda|moeda)s?|valuta|و?(?:ب?ال|لل|ب)?(?:عملة|عملات))(?:\PL|$)`)
 	// exemptPhrase matches a word for currency that only the network's follows in its clause, an empty field, or one of
 	// neutralSentences at the end of the text, where nothing can qualify it.
-	exemptPhrase = regexp.MustCompile(`(?i)(?:` + currencyWords + `)(?: code| locale?)?(?: ?[:=(][, |]*| is )` + maskedCurrency + `(?: \(` + maskedCurrency + `\))? ?(?:[),;.|]|$)|` +
+	exemptPhrase = regexp.MustCompile(`(?i)(?:` + currencyWords + `)(?: code| locale?| name| type| unit| used| of payment| de paiement| de pago| ?[/(] ?(?:` + currencyWords + `)\)?)?` +
+		`(?: ?[:=(][, |]*| is )` + maskedCurrency + `(?: \(` + maskedCurrency + `\))? ?(?:[),;.|]|$| +(?:date|location|round|week)\b)|` +
 		`(?:^|, )(?:payout |payment |transfer )?(?:` + currencyWords + `)(?: code)?(?: ?:$|[ ,–-]+` + maskedCurrency + `(?:, |$))|^(?:` + currencyWords + `)$|` +
 		`(?:^|\||[,;.:] | [–-] )(?:` + neutralSentences + `)\.?$`)
-	// fieldStart matches the text before the word for currency in a currencyField that starts a cell or a sentence.
-	fieldStart = regexp.MustCompile(`(?i)(?:^|[,;.] | [–-] )(?:payout |payment |transfer )?$`)
+	// fieldStart matches the text before the word for currency in a currencyField that starts a cell or a sentence, or follows a number.
+	fieldStart = regexp.MustCompile(`(?i)(?:^|[,;.] | [–-] |\d[ |]+)(?:payout |payment |transfer )?$`)
 	// leadingWords and trailingWords match the context that a problem quotes.
 	leadingWords, trailingWords = regexp.MustCompile(`(?:[\pL'’]+[ _|-]){0,2}\pL*$`), regexp.MustCompile(`^\pL*(?: \pL+){0,2}`)
 )
