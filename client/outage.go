@@ -25,6 +25,11 @@ const (
 // loadOnlineTime needs w.book. OnlineAt is current only if an order waits; otherwise the outage counts from Open.
 func (w *wallet) loadOnlineTime() {
 	account := &w.account
+	if account.ConnectedNetworkTime.IsZero() { // 0.3.0 stored no acknowledgements, and a wallet without a session has none.
+		for _, transaction := range w.book.Transactions {
+			w.setUnacknowledged(transaction.Sequence, true)
+		}
+	}
 	if account.OnlineAt.IsZero() || !slices.ContainsFunc(w.book.Orders, w.mayBeUnsent) {
 		account.OnlineAt, account.OnlineHeight, account.OnlineNetworkTime = readWallClock(w.config), 0, time.Time{}
 	} else if account.OnlineNetworkTime.IsZero() {
@@ -46,6 +51,10 @@ func (w *wallet) storeFirstSession() {
 		return
 	}
 	now, networkTime := readWallClock(w.config), clampTime(w.link.GetNetworkTime())
+	if w.account.OnlineNetworkTime.Sub(networkTime) > maxConnectTime && !w.account.ConnectedNetworkTime.IsZero() {
+		w.account.OnlineNetworkTime = w.account.ConnectedNetworkTime // loadOnlineTime has used an outdated ClockLag.
+		w.stageAccount()
+	}
 	if networkTime.Sub(now.Add(w.account.ClockLag)).Abs() > maxConnectTime {
 		w.account.ClockLag = networkTime.Sub(now)
 		w.stageAccount()

@@ -172,3 +172,31 @@ func TestKnownIssueFastClockThatStopsHidesAnOutageBeforeTheFirstSession(t *testi
 		knownissue.ExpectFailure(n.t, phone.start().checkDelay("queued"))
 	})
 }
+
+// checkCorrectedClock connects with a clock that is slow by initialLag. The clock is corrected, a payment is queued
+// offline, and the clock stops for outage.
+func checkCorrectedClock(n *testNetwork, initialLag, outage time.Duration) error {
+	phone := n.newPhone(0, lossless)
+	reopenWallet := func(isOffline bool, lag time.Duration) {
+		phone.config.Offline, phone.config.WallClock = isOffline, func() time.Time { return time.Now().Add(-lag) }
+		phone.start()
+	}
+	reopenWallet(false, initialLag)
+	time.Sleep(4 * slotLength)
+	reopenWallet(true, 0)
+	phone.pay("queued", newOutput(1, 5))
+	n.Require(phone.Close())
+	time.Sleep(outage)
+	reopenWallet(false, outage)
+	return phone.checkDelay("queued")
+}
+
+func TestCorrectedClockThatStopsDoesNotHideAnOutage(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) { n.Require(checkCorrectedClock(n, time.Hour, 10*time.Minute)) })
+}
+
+func TestKnownIssueCorrectedClockThatStopsForItsFormerLagHidesAnOutage(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		knownissue.ExpectFailure(n.t, checkCorrectedClock(n, 10*time.Minute, 10*time.Minute))
+	})
+}

@@ -37,3 +37,22 @@ func TestSignedPaymentsLeaveAtTheirAnnouncedTime(t *testing.T) {
 		})
 	}
 }
+
+func TestTransactionOfAnEarlierReleaseIsDelayed(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone := n.connectPhone(0, lossless)
+		phone.config.Offline = true
+		phone.start().signCode("code", newOutput(9, 2), "")
+		readWallet(phone, func(w *wallet) any { // 0.3.0 stores neither field.
+			w.account.Unacknowledged, w.account.ConnectedNetworkTime = nil, time.Time{}
+			w.stageAccount()
+			n.Require(w.commit())
+			return nil
+		})
+		phone.start().sendDirectly("code")
+		n.Require(phone.Close())
+		time.Sleep(10 * time.Minute)
+		phone.config.Offline = false
+		n.Require(phone.start().checkDelay("code"))
+	})
+}

@@ -14,4 +14,9 @@ had been entered in an offline session.
 **Open.** A fast clock that the wallet has never compared with an entry's can hide as much time as it is fast, if it also stops (`TestKnownIssueFastClockThatStopsHidesAnOutageBeforeTheFirstSession`).
 Its store and both clocks then equal those of a wallet with a right clock that was restarted at once. So no rule delays the one payment and sends the other, as is documented for a brief outage.
 
+**A corrected slow clock.** A second language-model tester let a slow clock be corrected offline and then stop: 4 of 4 payments left at the reconnection. The outdated offset had dated them in the future.
+If that date is over 30 s after the entry's clock, the outage now counts from the last connection (`TestCorrectedClockThatStopsDoesNotHideAnOutage`), also after a brief one.
+A clock that stops for as long as it was slow still hides the outage (`TestKnownIssueCorrectedClockThatStopsForItsFormerLagHidesAnOutage`).
+The store and both clocks then equal those of a clock that stayed slow, with a payment from just before the start, which must leave at once.
+
 **Tests.** `client.TestStoppedClockDoesNotHideTheTimeBeforeAnOpenWithoutALink`, `TestFastClockDelaysAPaymentOnlyAfterALongOutage`.

@@ -73,7 +73,7 @@ Each `bug-*.md` has the reasons. docs/performance.md has the alternating runs of
 - Fork search: a wallet that has read its incoming payments reads all later ones at each balance check, in spare packets: about 35 entries or 16 blocks in two slots. Exits see those queries.
 - New WebSocket connections wait while blocks and replies fill the uplink. Beyond a third of loss between two mixes, lost replies are repaired only after timeouts.
 - Repeated headers: one more after a lost one; under `poisson`, in about a third of the slots.
-- Outages: a delay starts one slot later after a reconnection. A list waits up to an hour of online time after each outage, and so does a payment in an app that needed over 30 s to connect, unless it is sent directly. One more commit per session, and one per packet with a new transaction. If the link fails within two slots after a delay, an acknowledged payment is resent at the reconnection, which names the account to an exit. A fast clock that is corrected offline can lengthen the next delay. A balance that was requested in an outage waits up to an hour too, unless it is requested again.
+- Outages: a delay starts one slot later after a reconnection. A list waits up to an hour of online time after each outage, and so does a payment in an app that needed over 30 s to connect, unless it is sent directly. One more commit per session, and one per packet with a new transaction. If the link fails within two slots after a delay, an acknowledged payment is resent at the reconnection, which names the account to an exit. A clock that is corrected offline, or an upgrade with an open signed payment, can cause or lengthen the next delay. A balance that was requested in an outage waits up to an hour too, unless it is requested again.
 
 ## Time, storage and input
 
