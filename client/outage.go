@@ -319,7 +319,7 @@ func (w *wallet) areOrdersDelayed() (hasDelayed bool) {
 
 // estimateDeparture returns Payment.LeavesAt.
 func (w *wallet) estimateDeparture(order *orderbook.Order) time.Time {
-	if order.LeavesAt <= w.book.OnlineCount {
+	if order.IsFinal() || order.LeavesAt <= w.book.OnlineCount {
 		return time.Time{}
 	}
 	delay := time.Duration(order.LeavesAt-w.book.OnlineCount) * w.config.Network.genesis.Parameters.BlockInterval

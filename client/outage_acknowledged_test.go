@@ -35,5 +35,8 @@ func TestDelayedTransactionDoesNotJoinAnAcknowledgedPayment(t *testing.T) {
 		}
 		phone.payAndConfirm("new", newOutput(9, 4))
 		phone.waitForStatus("code", StatusCancelled, 0)
+		if payment, _ := phone.GetPayment("code"); !payment.LeavesAt.IsZero() {
+			n.t.Errorf("the cancelled payment has LeavesAt %v, expected none", payment.LeavesAt)
+		}
 	})
 }

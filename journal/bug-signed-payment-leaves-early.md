@@ -8,6 +8,8 @@
 
 **Fix.** The signed orders of an outage share one draw, and take the delay of any order that leaves earlier.
 
+A second language-model tester saw that one which had left with a new payment kept its `leaves_at`. A final payment now has none (`TestDelayedTransactionDoesNotJoinAnAcknowledgedPayment`).
+
 **Cost.** The queued rows of a partly signed list leave at that time too.
 
 **Test.** `client.TestSignedPaymentsLeaveAtTheirAnnouncedTime`.
