@@ -84,4 +84,11 @@ func TestEqualValidForToleratesClockSkew(t *testing.T) {
 	if checkWithSkew(25*time.Hour) == nil {
 		t.Error("an expiry 25 hours after --valid-for is accepted")
 	}
+	flags.ValidFor = new(7 * time.Hour)
+	if err := checkWithSkew(59 * time.Minute); err != nil {
+		t.Error(err)
+	}
+	if checkWithSkew(61*time.Minute) == nil {
+		t.Error("an expiry 61 minutes after a --valid-for of 7 hours is accepted")
+	}
 }
