@@ -10,6 +10,6 @@
 
 **Fix.** An online approver, and every submission, refuse an approval whose name is on the ledger only under the ID of 0.1.0. A validator that gets the transactions from another program does not check that.
 
-**Cost.** Up to two more reads for a name with an Arabic comma, so its submitter needs a key that can read payouts.
+**Cost.** On a network that began with 0.1.0, up to two more reads for a name with an Arabic comma, so its submitter needs a key that can read payouts.
 
 **Test.** `TestOfflineProposalDoesNotPayAFormat1NameWithAnArabicCommaAgain`.

@@ -39,6 +39,7 @@ Each `bug-*.md` has the reasons. docs/performance.md has the alternating runs of
 - A reversal in a payout that 0.3.0 approved needs `--to`, also if its funding account never changed.
 - An offline second approver of a correction passes `--correct` or `--replaces`. One whose clock is behind the first's by over a day, or a seventh of `--valid-for`, passes a longer one.
 - An offline removal of 0.3.0 that inherited `--repeats` is signed again. A correction needs the payout's name; its ID does not suffice.
+- On a network that began with 0.1.0, a registrar cannot submit a payout with an Arabic comma in its name.
 
 ## Files
 

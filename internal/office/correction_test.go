@@ -493,6 +493,7 @@ func TestPayoutOfFormat1WithAnArabicCommaIsFoundByItsName(t *testing.T) {
 		}
 		requireName(office, nil, name)
 		requireName(nil, proposal, action.PayoutName)
+		executeUnchecked(t, office, proposal)
 		_, err = office.SubmitProposal(t.Context(), proposal)
 		requireNoError(t, err)
 		requireName(office, nil, action.PayoutName)

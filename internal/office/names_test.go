@@ -52,9 +52,9 @@ func TestOfflineProposalDoesNotPayAFormat1NameWithAnArabicCommaAgain(t *testing.
 	approveAgain := func(name string) (violation error) {
 		synctest.Test(t, func(t *testing.T) {
 			network := apitest.Start(t, 5)
-			office, old := connectOffice(network, "approver-1"), NewPayoutAction(payout.ConvertFormat1Name(name), []uint32{0}, buildList(2, 1))
+			office, old := connectFormat1Office(network, "approver-1"), NewPayoutAction(payout.ConvertFormat1Name(name), []uint32{0}, buildList(2, 1))
 			old.Kind = ledger.KindApprovePayout
-			requireNoError(t, submitAction(t, office, old))
+			executeUnchecked(t, office, approveAction(t, network.Genesis, old))
 			action := NewPayoutAction(name, []uint32{0}, buildList(2, 1))
 			action.Outputs[0].Amount++
 			resolved, resolveError := office.ResolveName(t.Context(), name, approveAction(t, network.Genesis, action))

@@ -252,7 +252,7 @@ func (o *Office) submitProposal(
 ) (Result, error) {
 	transactions, err := proposal.assembleTransactions()
 	if err == nil {
-		err = cmp.Or(o.CheckChain(ctx, proposal), o.checkOwnRole(ctx, proposal.Action), o.checkFormat1Name(ctx, proposal.Action))
+		err = cmp.Or(o.CheckChain(ctx, proposal), o.checkOwnRole(ctx, proposal.Action), o.checkFormat1Proposal(ctx, proposal, transactions))
 	}
 	if err == nil && proposal.Kind == ledger.KindFundPayout {
 		err = o.confirmRefusal(ctx, func() error {

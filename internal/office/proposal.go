@@ -237,6 +237,9 @@ func DecodeProposal(genesis *chain.Genesis, data []byte) (*Proposal, error) {
 	}
 	if proposal.Format == 1 {
 		proposal.PayoutName = payout.ConvertFormat1Name(proposal.PayoutName)
+		if payout.IsFormat1Name(proposal.PayoutName) && !proposal.IsApproved() {
+			return nil, errUnexecutedFormat1Proposal
+		}
 	}
 	approvals, contents := proposal.Approvals, proposal.listUnsigned()
 	if err := errors.Join(checkAllFieldsSigned(contents[0]), proposal.checkPayoutRows()); err != nil {

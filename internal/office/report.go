@@ -29,19 +29,6 @@ func (o *Office) ResolveName(ctx context.Context, name string, proposals ...*Pro
 	return name, queryError
 }
 
-// checkFormat1Name refuses an approval that would start a second payout with the name of one of version 0.1.0.
-func (o *Office) checkFormat1Name(ctx context.Context, action Action) error {
-	if !action.IsPayoutApproval() {
-		return nil
-	}
-	name, err := o.ResolveName(ctx, action.PayoutName)
-	if err == nil && name != action.PayoutName {
-		err = fmt.Errorf("version 0.1.0 has approved a payout %q under another ID, so this proposal would pay its accounts again; "+
-			"make a new proposal: for a new payout with a new name, and for a correction with --api or --replaces", action.PayoutName)
-	}
-	return err
-}
-
 func (o *Office) getOpenPayout(ctx context.Context, name string) (api.Payout, error) {
 	record, err := o.Client.GetPayout(ctx, payout.DeriveID(name))
 	if err != nil {

@@ -37,6 +37,11 @@ func ConvertFormat1Name(name string) string {
 	return name + format1Suffix
 }
 
+// IsFormat1Name reports whether name denotes an ID of version 0.1.0 that later versions derive differently.
+func IsFormat1Name(name string) bool {
+	return DeriveID(name) != ledger.DerivePayoutID(normalizeName(name))
+}
+
 // CheckNewName refuses a printed ID as the name of a new payout, which would pay the rows of the payout with that ID again.
 func CheckNewName(name string) error {
 	if printedID.MatchString(normalizeName(name)) {

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/bilvana/mixledger/internal/lab/knownissue"
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/office/api/apitest"
 	"github.com/bilvana/mixledger/internal/office/payout"
@@ -21,7 +21,38 @@ func newFormat1Action(name string) Action {
 	return action
 }
 
-func TestKnownIssueRegistrarCannotSubmitANameWithAnArabicComma(t *testing.T) {
+// connectFormat1Office is connectOffice with a genesis that has the ID of network's and claims format 1.
+func connectFormat1Office(network *apitest.Network, role string) *Office {
+	office := connectOffice(network, role)
+	genesis, _, _ := apitest.NewGenesis(5)
+	genesis.Time = network.Genesis.Time
+	genesis.ID() // caches the ID
+	genesis.Format, office.Client.Genesis = chain.Format1, genesis
+	return office
+}
+
+// executeUnchecked executes proposal without the checks of SubmitProposal, as version 0.1.0 did.
+func executeUnchecked(t *testing.T, office *Office, proposal *Proposal) {
+	transactions, err := proposal.assembleTransactions()
+	requireNoError(t, err)
+	_, err = office.executeTransactions(t.Context(), "Submitting", transactions)
+	requireNoError(t, err)
+}
+
+func TestFormat1ProposalWithAnArabicCommaIsAcceptedOnlyIfExecuted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := apitest.Start(t, 5)
+		office, proposal := connectFormat1Office(network, "registrar"), approveAction(t, network.Genesis, newFormat1Action(arabicCommaName))
+		proposal.Format = 1
+		_, err := office.SubmitProposal(t.Context(), proposal)
+		requireError(t, err, "sign it again")
+		executeUnchecked(t, office, proposal)
+		_, err = office.SubmitProposal(t.Context(), proposal)
+		requireNoError(t, err)
+	})
+}
+
+func TestRegistrarSubmitsANameWithAnArabicComma(t *testing.T) {
 	submitAsRegistrar := func(name string) (err error) {
 		synctest.Test(t, func(t *testing.T) {
 			err = submitAction(t, connectOffice(apitest.Start(t, 5), "registrar"), NewPayoutAction(name, []uint32{0}, buildList(2, 1)))
@@ -29,29 +60,31 @@ func TestKnownIssueRegistrarCannotSubmitANameWithAnArabicComma(t *testing.T) {
 		return err
 	}
 	requireNoError(t, submitAsRegistrar(asciiCommaName))
-	knownissue.ExpectFailure(t, submitAsRegistrar(arabicCommaName))
+	requireNoError(t, submitAsRegistrar(arabicCommaName))
 }
 
-func TestKnownIssueSecondApprovalCorruptsAFormat1ProposalWithAnArabicComma(t *testing.T) {
+func TestHalfSignedFormat1ProposalWithAnArabicCommaIsRefused(t *testing.T) {
 	genesis, _, _ := apitest.NewGenesis(5)
 	readAfterSecondApproval := func(name string) error {
 		stored, path := approveAction(t, genesis, newFormat1Action(name)), filepath.Join(t.TempDir(), "week.proposal")
 		stored.Format, stored.PayoutName, stored.Approvals = 1, name, stored.Approvals[:1]
 		requireNoError(t, stored.Write(path))
 		proposal, err := ReadProposal(genesis, path)
-		requireNoError(t, err)
+		if err != nil {
+			return err
+		}
 		requireNoError(t, errors.Join(proposal.Approve(genesis, apitest.DeriveKey("approver-2")), proposal.Write(path)))
 		_, err = ReadProposal(genesis, path)
 		return err
 	}
 	requireNoError(t, readAfterSecondApproval(asciiCommaName))
-	knownissue.ExpectFailure(t, readAfterSecondApproval(arabicCommaName))
+	requireError(t, readAfterSecondApproval(arabicCommaName), "sign it again")
 }
 
-func TestKnownIssueSupersededFormat1ProposalWithAnArabicCommaExecutes(t *testing.T) {
+func TestSupersededFormat1ProposalWithAnArabicCommaDoesNotExecute(t *testing.T) {
 	submitSuperseded := func(name string) (violation error) {
 		synctest.Test(t, func(t *testing.T) {
-			office, replacement := connectOffice(apitest.Start(t, 5), "approver-1"), NewPayoutAction(name, []uint32{0}, buildList(2, 1))
+			office, replacement := connectFormat1Office(apitest.Start(t, 5), "approver-1"), NewPayoutAction(name, []uint32{0}, buildList(2, 1))
 			replacement.Outputs[0].Amount++
 			requireNoError(t, submitAction(t, office, replacement))
 			if submitAction(t, office, newFormat1Action(name)) == nil {
@@ -61,5 +94,5 @@ func TestKnownIssueSupersededFormat1ProposalWithAnArabicCommaExecutes(t *testing
 		return violation
 	}
 	requireNoError(t, submitSuperseded(asciiCommaName))
-	knownissue.ExpectFailure(t, submitSuperseded(arabicCommaName))
+	requireNoError(t, submitSuperseded(arabicCommaName))
 }
