@@ -1,6 +1,7 @@
 package inprocess
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -69,6 +70,72 @@ func TestKnownIssueOverloadMakesValidatorsSuspectsOrCostsBlocks(t *testing.T) {
 			if entry := status.Members[entryIndex]; status.Height == height || !entry.Live || entry.Condition != "" {
 				violation = fmt.Errorf("slot %d has %d blocks, and the entry's condition is %q", slot, status.Height-height, entry.Condition)
 			}
+		}
+		knownissue.ExpectFailure(t, violation)
+	})
+}
+
+// createLayerLoss loses all datagrams from and to the members of layer.
+func createLayerLoss(n *Network, layer int) linkFault {
+	return func(_ bool, datagram udp.Datagram) (time.Duration, bool) { return 0, n.findLayer(datagram) == layer }
+}
+
+// findLostSlots applies faults, and returns an error if payments lose slots from three slots later on.
+func (n *Network) findLostSlots(faults map[int]linkFault) error {
+	setActive := n.setLinkFaults(faults)
+	phones := n.openPhones(16)
+	setActive(true)
+	n.sleepUntilSlot(3)
+	lostCounts := n.countLostSlots(phones, 3)
+	setActive(false)
+	time.Sleep(time.Second) // Delivers the delayed datagrams.
+	if slices.Max(lostCounts) > 0 {
+		return fmt.Errorf("the phones lose %v slots, and the excluded members are %v", lostCounts, n.listExcluded())
+	}
+	return nil
+}
+
+// The two middles and the two exits each hold two sevenths of the stake, too little to exclude a member.
+func TestKnownIssueMixWithoutALinkToAnAdjacentLayerStaysInUse(t *testing.T) {
+	t.Parallel()
+	for index, peerLayer := range map[int]int{middleIndex: chain.LayerExit, exitIndex: chain.LayerMiddle} {
+		Run(t, 7, func(t *testing.T, n *Network) {
+			knownissue.ExpectFailure(t, n.findLostSlots(map[int]linkFault{index: createLayerLoss(n, peerLayer)}))
+		})
+	}
+}
+
+// Each has a round trip of 0.44 s to the others, so only those two suspect each other.
+func TestKnownIssueTwoDistantMixesOfAdjacentLayersLoseTheirReplies(t *testing.T) {
+	t.Parallel()
+	runWithDelay := func(delay time.Duration) (violation error) {
+		Run(t, 7, func(_ *testing.T, n *Network) {
+			delayAll := func(bool, udp.Datagram) (time.Duration, bool) { return delay, false }
+			violation = n.findLostSlots(map[int]linkFault{middleIndex: delayAll, exitIndex: delayAll})
+		})
+		return violation
+	}
+	if err := runWithDelay(170 * time.Millisecond); err != nil {
+		t.Fatalf("with a round trip of 0.68 s between them: %v", err)
+	}
+	knownissue.ExpectFailure(t, runWithDelay(220*time.Millisecond))
+}
+
+// The validator that is asked is the only middle with a link to the exits.
+func TestKnownIssueRestartedValidatorLacksTheLinkReportsForSafeToStop(t *testing.T) {
+	t.Parallel()
+	Run(t, 7, func(t *testing.T, n *Network) {
+		const linkedIndex = 1
+		n.setLinkFaults(map[int]linkFault{middleIndex: createLayerLoss(n, chain.LayerExit)})(true)
+		n.sleepUntilSlot(3)
+		if status := n.GetStatus(linkedIndex); status.MayStop() {
+			t.Fatal("the validator is safe to stop before its restart")
+		}
+		n.restartWithEnvironment(linkedIndex, func(*node.Environment) {})
+		time.Sleep(3 * time.Second)
+		var violation error
+		if status := n.GetStatus(linkedIndex); status.MayStop() {
+			violation = errors.New("the validator is safe to stop 3 s after it is ready again")
 		}
 		knownissue.ExpectFailure(t, violation)
 	})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain/chaintest"
+	"github.com/bilvana/mixledger/internal/lab/knownissue"
 )
 
 // Validator 0 is cut off once, from just before the heartbeats. Faulty validators could use its signature of any suspect.
@@ -54,5 +55,35 @@ func TestOwnOutageKeepsOnlyTheExcludedSuspects(t *testing.T) {
 		if !hadFaultyLink {
 			t.Error("the outages did not fail the link test")
 		}
+	})
+}
+
+// After two outages every validator says that it stalls, so over half of the stake is degraded.
+func TestKnownIssueOutagesOfAllLinksClearTheSuspicionOfADeafMember(t *testing.T) {
+	const deafID, outageDuration, outagePeriod = 5, 1500 * time.Millisecond, 25 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		nodes, deaf := startNodes(t, make([]time.Duration, 7)...), chaintest.NewBitmap(deafID)
+		time.Sleep(10 * time.Second)
+		nodes[deafID].isDeaf.Store(true)
+		nodes[0].SetExcluded(deaf)
+		if time.Sleep(30 * time.Second); nodes[0].listSuspects() != deaf {
+			t.Fatalf("%d suspects before the outages, expected only the deaf member", nodes[0].listSuspects().Count())
+		}
+		setOutage := func(isDown bool) {
+			for _, node := range nodes {
+				node.down.Store(isDown)
+			}
+		}
+		for range 2 {
+			setOutage(true)
+			time.Sleep(outageDuration)
+			setOutage(false)
+			time.Sleep(outagePeriod - outageDuration)
+		}
+		var violation error
+		if verdict := nodes[0].GetVerdict(); verdict.GetSuspects() != deaf {
+			violation = fmt.Errorf("the excluded member has the condition %q, but is not suspected", verdict.Conditions[deafID])
+		}
+		knownissue.ExpectFailure(t, violation)
 	})
 }
