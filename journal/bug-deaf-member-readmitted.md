@@ -8,6 +8,8 @@ A deaf middle cost 14 of 138. Without the outages it was 0 of 144.
 **Cause.** After the second outage every validator says that it stalls. With over half of the stake degraded, `removeCommonFaults` clears every degraded member, and a deaf one is among those.
 [The fix for a dead member](bug-dead-member-readmitted.md) applies only to the suspects that remain.
 
-**Open.** No fix was tried. That rule could keep a deaf member that is already excluded.
+**Fix.** A deaf member that is already excluded stays suspected.
 
-**Test.** `TestKnownIssueOutagesOfAllLinksClearTheSuspicionOfADeafMember`, which is expected to fail.
+**Rerun.** None of 160 payments was slow.
+
+**Test.** `TestOutagesOfAllLinksKeepTheSuspicionOfAnExcludedDeafMember`.

@@ -5,11 +5,11 @@
 **How it showed.** With one middle at a round trip of 0.8 s, 49 of 82 payments lost a slot or more, and the longest took 119 s. Every status said `ready`.
 A worse link, of 1.2 s, cost nothing, since it was excluded.
 
-**Cause.** Two limits left a gap. A batch waited 0.42 s per slot for a straggler, but only a round trip above 1 s excluded a mix. From 0.9 s on, an exit's hand-off also missed the builders.
+**Cause.** Two limits left a gap. A batch waited 0.42 s per slot for a straggler, but only a round trip above 1 s excluded a mix. From about 0.87 s on, an exit's hand-off also missed the builders.
 
 **Fix.** A mix is either excluded or awaited. Its allowance is at least 1.25 round trips, and a round trip above 0.8 s excludes it.
 
-**Failed first.** The allowance alone cured middles, but an exit at 0.96 s still cost 48 of 101 payments a slot.
+**Failed first.** The allowance alone cured middles, but an exit at 0.96 s still cost 48 of 101 payments a slot. The lower limit at first [broke pairs of distant mixes](bug-two-distant-mixes.md).
 
 **Rerun.** With a middle or an exit at 0.75 or 0.8 s, or an exit at 0.96 s, 3 of 925 payments lost a slot.
 

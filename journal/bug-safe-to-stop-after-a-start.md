@@ -7,6 +7,13 @@ When it was stopped in that time, 16 of 16 payments had no outcome in 100 s. Ask
 
 **Cause.** Link reports are kept in memory, and a missing one means no fault. A peer repeats an unchanged report only every three slots, and a quick restart does not change it.
 
-**Open.** No fix was tried. A peer could send its report to each new process, or the answer could be `no` for the first three slots.
+**Fix.** A member answers `no` for its first four slots.
 
-**Test.** `TestKnownIssueRestartedValidatorLacksTheLinkReportsForSafeToStop`, which is expected to fail.
+**Failed first.** `mixledger status` derives its answer from the JSON status, which omitted the new field. It also omitted whether a validator that has not caught up is in the latest roster,
+so the command called that one safe to stop. `TestSafeToStopIsTheSameAfterJSONEncoding` covers both.
+
+**Rerun.** The answer stayed `no` after four restarts.
+
+**Cost.** Stopping the same validator again waits for that.
+
+**Test.** `TestRestartedValidatorIsNotSafeToStopWithoutTheLinkReports`.

@@ -7,6 +7,12 @@ An entry and a middle cost 21 of 164. With 0.76 s between the two it was 0 of 19
 
 **Cause.** Each suspects the other, and a batch does not wait for a suspect. One validator's stake excludes nobody, so phones still route through both.
 
-**Open.** No fix was tried. A batch could wait for a live member whose only fault is its round trip.
+**Fix.** A suspect whose only fault is a round trip of up to 1 s is reported, but batches and proposers still wait for it.
 
-**Test.** `TestKnownIssueTwoDistantMixesOfAdjacentLayersLoseTheirReplies`, which is expected to fail.
+**Failed first.** With only the batches waiting, 17 of 136 payments were slow. With a limit of 0.9 s, one exit at 0.87 s made 32 of 109 slow.
+
+**Open.** Beyond 1 s the two still drop each other's replies, as in 0.3.0. No fix was tried: waiting longer would let one faulty mix use a batch's whole timeout.
+
+**Rerun.** The two pairs had 2 of 143 and 0 of 144 slow payments. A middle or an exit alone at 0.87 s had none of 160.
+
+**Tests.** `TestDistantSuspectIsAwaitedUpToOneSecond`, `TestProposerAwaitsADistantSuspect`, and for 1.08 s `TestKnownIssueTwoDistantMixesOfAdjacentLayersLoseTheirReplies`.

@@ -8,7 +8,7 @@ Each `bug-*.md` has the reasons. docs/performance.md has the alternating runs of
 - Launch: a network whose quorum starts after its first slot needs every founder, or a restart. Evidence of a fork halts the chain until a restart. A removed validator joins again only with new keys. One that was offline at its removal needs its operator to erase its key.
 - After `--abandon-other-chain`, a validator no longer stops at a block that names a roster which its chain lacks; it still stops at a conflicting later transition.
 - A validator that keeps crashing returns to the routes after each start. A layer without a healthy member keeps its degraded ones. Renaming a validator needs new keys.
-- Validators with a round trip of 0.8 to 1 s no longer mix. A faulty mix that lengthens its round trip delays replies by up to 1 s a slot, in place of 0.42 s.
+- Validators with a round trip of 0.8 to 1 s to a third of the stake no longer mix, and are not ready. `Safe to stop` is `no` for 40 s after a start. A faulty mix that lengthens its round trip delays replies by up to 1 s a slot, in place of 0.42 s.
 - While no exit is live, blocks wait for the degraded ones. A quorum of a past roster's keys, if they were not erased, can halt the chain until one restart.
 - A removed validator is safe to stop one block later. Each snapshot is hashed once more, and a `Status` has 32 B more. A directory of 0.3.0 counts as a copy after `cp`, `chown`, `chmod` or an overwrite of its key file, until its operator approves the upgrade. If a third of the stake is affected and all validators stop together, the upgrade needs `--disk-is-current`.
 - Disk: two more fsyncs a block off the replica's goroutine, and on it one in 0.75 s while a height stays open after a vote (not measured).

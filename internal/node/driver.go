@@ -75,6 +75,7 @@ func (n *Node) stepReplica() error {
 	if verdict := n.newVerdict.Swap(nil); verdict != nil {
 		n.replica.SetClockOffset(n.clock.GetOffset())
 		n.replica.SetSuspects(n.getSteadyTime(), verdict.Unavailable)
+		n.replica.SetDistant(verdict.Distant)
 		n.replica.SetDegraded(n.getSteadyTime(), verdict.Degraded)
 	}
 	n.replica.SetMixState(n.getSteadyTime(), replica.MixState(n.mixer.GetHandoffState()))

@@ -94,7 +94,7 @@ func (s *Status) findStopObstacle() string {
 	switch {
 	case s.HandoverPending:
 		return "the new roster is not yet known to have a block after the last roster change, whose only copy may be here"
-	case s.Name == "" && s.isInLatestRoster:
+	case s.Name == "" && s.InLatestRoster:
 		return "it is a member that has not caught up, so it cannot tell whether the others need it"
 	case s.Name == "" || s.Removed:
 		return ""
@@ -102,6 +102,8 @@ func (s *Status) findStopObstacle() string {
 		return "the others lack a quorum"
 	case !hasOtherMix:
 		return fmt.Sprintf("it is the last mix of layer %d, so payments would stop", s.Layer)
+	case s.LacksLinkReports:
+		return "it has just started, so it cannot yet tell whether the links between the others work"
 	}
 	return ""
 }
@@ -147,7 +149,7 @@ func (s *Status) findProblem() string {
 		return fmt.Sprintf("removed: not a member of roster epoch %d", s.LatestRosterEpoch)
 	case s.Replica.Forked:
 		return "halted: the chain has forked; keep every data directory, and see \"After a fork\" in the operator guide"
-	case s.LatestRosterEpoch > s.RosterEpoch && s.isInLatestRoster:
+	case s.LatestRosterEpoch > s.RosterEpoch && s.InLatestRoster:
 		return fmt.Sprintf("catching up with roster epoch %d", s.LatestRosterEpoch)
 	case s.Name == "":
 		return "waiting to join: not a member of the roster at this height"

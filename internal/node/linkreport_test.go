@@ -1,6 +1,7 @@
 package node
 
 import (
+	"encoding/json"
 	"fmt"
 	"testing"
 
@@ -58,8 +59,25 @@ func TestLastMiddleWithALinkToTheExitsIsNotSafeToStop(t *testing.T) {
 
 func TestMemberThatHasNotReachedItsAdmissionIsNotSafeToStop(t *testing.T) {
 	for _, isMember := range []bool{false, true} {
-		if status := (Status{LatestRosterEpoch: 1, isInLatestRoster: isMember}); status.MayStop() == isMember {
-			t.Errorf("with isInLatestRoster %v, MayStop is %v", isMember, status.MayStop())
+		if status := (Status{LatestRosterEpoch: 1, InLatestRoster: isMember}); status.MayStop() == isMember {
+			t.Errorf("with InLatestRoster %v, MayStop is %v", isMember, status.MayStop())
+		}
+	}
+}
+
+// The status command derives its answer from the decoded status.
+func TestSafeToStopIsTheSameAfterJSONEncoding(t *testing.T) {
+	other := MemberStatus{Name: "other", Stake: 9, Layer: chain.LayerEntry, State: MemberVoting, Live: true}
+	for _, status := range []Status{
+		{LatestRosterEpoch: 1, InLatestRoster: true},
+		{Name: "self", Layer: chain.LayerEntry, TotalStake: 10, Members: []MemberStatus{other}, LacksLinkReports: true},
+	} {
+		var decoded Status
+		encoded, err := json.Marshal(status)
+		requireFixtureStep(t, "encode", err)
+		requireFixtureStep(t, "decode", json.Unmarshal(encoded, &decoded))
+		if decoded.MayStop() || decoded.findStopObstacle() != status.findStopObstacle() {
+			t.Errorf("the obstacle is %q after decoding, expected %q", decoded.findStopObstacle(), status.findStopObstacle())
 		}
 	}
 }

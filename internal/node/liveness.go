@@ -55,7 +55,7 @@ func (n *Node) createWatcher() *peerwatch.Watcher {
 		OnEvaluate: func(verdict *peerwatch.Verdict) {
 			n.lateness.rotate(time.Now(), n.transport.scheduler.GetStatistics().MixLateness)
 			n.mixer.ReportSuspects(verdict.GetSuspects())
-			n.checkMiddleCoverage(verdict.GetSuspects())
+			n.checkMiddleCoverage(verdict.GetUnawaited())
 		},
 	})
 }
@@ -98,7 +98,7 @@ func (n *Node) distributeVerdicts(ctx context.Context) error {
 		case <-n.verdictChanged:
 		}
 		verdict, self := n.watcher.GetVerdict(), n.chainState.Load().Self
-		n.mixer.SetSuspects(verdict.GetSuspects())
+		n.mixer.SetSuspects(verdict.GetUnawaited())
 		// The headers of an entry that lags cannot tell its phones that it is excluded.
 		isLagging := self < chain.MaxValidators && verdict.Conditions[self] == peerwatch.Lagging
 		isIsolated := n.isIsolated.Load() || n.mixer.IsLosingProbes()

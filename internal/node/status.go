@@ -32,8 +32,10 @@ type Status struct {
 	// the validator is a member at its last block, and not of that roster.
 	LatestRosterEpoch uint32 `json:"latest_roster_epoch"`
 	Removed           bool   `json:"removed,omitempty"`
-	isInLatestRoster  bool
-	isRetired         bool // see Node.isRetired
+	InLatestRoster    bool   `json:"in_latest_roster,omitempty"`
+	isRetired         bool   // see Node.isRetired
+	// LacksLinkReports reports that the peers may not have repeated theirs since the start.
+	LacksLinkReports bool `json:"lacks_link_reports,omitempty"`
 	// KeyErased reports that the validator has erased its vote key after its removal.
 	KeyErased bool `json:"key_erased,omitempty"`
 	// HandoverPending reports that the validator is outside the latest roster, and may hold the only copy of the block
@@ -130,12 +132,13 @@ func (n *Node) GetStatus() Status {
 		status.Name, status.Layer = roster.Members[state.Self].Name, roster.Members[state.Self].Layer
 	}
 	latest := n.links.Load().Latest
-	_, status.isInLatestRoster = latest.FindVoteKey(n.signer.PublicKey())
-	status.LatestRosterEpoch, status.Removed = latest.Epoch, status.Name != "" && latest.Epoch > roster.Epoch && !status.isInLatestRoster
+	_, status.InLatestRoster = latest.FindVoteKey(n.signer.PublicKey())
+	status.LatestRosterEpoch, status.Removed = latest.Epoch, status.Name != "" && latest.Epoch > roster.Epoch && !status.InLatestRoster
 	status.isRetired = n.isRetired(latest, n.signer.PublicKey())
 	status.KeyErased = n.signer.privateKey.Load() == nil
 	status.Members, status.Condition = n.listMembers(state.Directory, state.Self, replicaStatus)
 	applyLinkReports(status.Members, n.linkReports.listReports(roster))
+	status.LacksLinkReports = now.Sub(n.startedAt) < (linkReportSlots+1)*roster.Parameters.BlockInterval
 	status.HandoverPending, _ = n.checkHandover()
 	status.CommittedAt = n.getCommitTime(header, status.Replica.Stages.Height)
 	status.BlockAge = max(0, now.Sub(status.CommittedAt))

@@ -47,6 +47,7 @@ type peerTable struct {
 	byID     chain.ValidatorTable[peer]
 	suspects *chain.Bitmap // nil before SetSuspects
 	degraded chain.Bitmap
+	distant  chain.Bitmap // see SetDistant
 }
 
 // setRoster forgets and returns the peers whose ID belongs to another key in next. If isRunning, it ignores such an ID
@@ -150,9 +151,13 @@ func (r *Replica) SetDegraded(now time.Time, degraded chain.Bitmap) {
 	r.clock.wakeAt(now)
 }
 
-// selectDelivering returns the members of set that are neither suspected nor degraded.
+// SetDistant sets the degraded validators that are only reported. One that is distant from few others stays live, so the
+// proposer must await it.
+func (r *Replica) SetDistant(distant chain.Bitmap) { r.peers.distant = distant }
+
+// selectDelivering returns the members of set that are not suspected, and are healthy or only distant.
 func (t *peerTable) selectDelivering(set chain.Bitmap) chain.Bitmap {
-	return t.removeSuspects(set).Subtract(t.degraded)
+	return t.removeSuspects(set).Subtract(t.degraded.Subtract(t.distant))
 }
 
 // HandleLinkMessage is HandleMessage for a transport that has authenticated the sender as the holder of linkKey. The

@@ -1,7 +1,6 @@
 package inprocess
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -105,38 +104,11 @@ func TestKnownIssueMixWithoutALinkToAnAdjacentLayerStaysInUse(t *testing.T) {
 	}
 }
 
-// Each has a round trip of 0.44 s to the others, so only those two suspect each other.
+// Each has a round trip of 0.54 s to the others, so only those two suspect each other.
 func TestKnownIssueTwoDistantMixesOfAdjacentLayersLoseTheirReplies(t *testing.T) {
 	t.Parallel()
-	runWithDelay := func(delay time.Duration) (violation error) {
-		Run(t, 7, func(_ *testing.T, n *Network) {
-			delayAll := func(bool, udp.Datagram) (time.Duration, bool) { return delay, false }
-			violation = n.findLostSlots(map[int]linkFault{middleIndex: delayAll, exitIndex: delayAll})
-		})
-		return violation
-	}
-	if err := runWithDelay(170 * time.Millisecond); err != nil {
-		t.Fatalf("with a round trip of 0.68 s between them: %v", err)
-	}
-	knownissue.ExpectFailure(t, runWithDelay(220*time.Millisecond))
-}
-
-// The validator that is asked is the only middle with a link to the exits.
-func TestKnownIssueRestartedValidatorLacksTheLinkReportsForSafeToStop(t *testing.T) {
-	t.Parallel()
 	Run(t, 7, func(t *testing.T, n *Network) {
-		const linkedIndex = 1
-		n.setLinkFaults(map[int]linkFault{middleIndex: createLayerLoss(n, chain.LayerExit)})(true)
-		n.sleepUntilSlot(3)
-		if status := n.GetStatus(linkedIndex); status.MayStop() {
-			t.Fatal("the validator is safe to stop before its restart")
-		}
-		n.restartWithEnvironment(linkedIndex, func(*node.Environment) {})
-		time.Sleep(3 * time.Second)
-		var violation error
-		if status := n.GetStatus(linkedIndex); status.MayStop() {
-			violation = errors.New("the validator is safe to stop 3 s after it is ready again")
-		}
-		knownissue.ExpectFailure(t, violation)
+		delayAll := func(bool, udp.Datagram) (time.Duration, bool) { return 270 * time.Millisecond, false }
+		knownissue.ExpectFailure(t, n.findLostSlots(map[int]linkFault{middleIndex: delayAll, exitIndex: delayAll}))
 	})
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain/chaintest"
-	"github.com/bilvana/mixledger/internal/lab/knownissue"
 )
 
 // Validator 0 is cut off once, from just before the heartbeats. Faulty validators could use its signature of any suspect.
@@ -59,7 +58,7 @@ func TestOwnOutageKeepsOnlyTheExcludedSuspects(t *testing.T) {
 }
 
 // After two outages every validator says that it stalls, so over half of the stake is degraded.
-func TestKnownIssueOutagesOfAllLinksClearTheSuspicionOfADeafMember(t *testing.T) {
+func TestOutagesOfAllLinksKeepTheSuspicionOfAnExcludedDeafMember(t *testing.T) {
 	const deafID, outageDuration, outagePeriod = 5, 1500 * time.Millisecond, 25 * time.Second
 	synctest.Test(t, func(t *testing.T) {
 		nodes, deaf := startNodes(t, make([]time.Duration, 7)...), chaintest.NewBitmap(deafID)
@@ -80,10 +79,8 @@ func TestKnownIssueOutagesOfAllLinksClearTheSuspicionOfADeafMember(t *testing.T)
 			setOutage(false)
 			time.Sleep(outagePeriod - outageDuration)
 		}
-		var violation error
 		if verdict := nodes[0].GetVerdict(); verdict.GetSuspects() != deaf {
-			violation = fmt.Errorf("the excluded member has the condition %q, but is not suspected", verdict.Conditions[deafID])
+			t.Errorf("the excluded member has the condition %q, but is not suspected", verdict.Conditions[deafID])
 		}
-		knownissue.ExpectFailure(t, violation)
 	})
 }

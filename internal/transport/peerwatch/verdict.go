@@ -30,12 +30,14 @@ func (c Condition) String() string {
 	}[c]
 }
 
-// Verdict is this validator's assessment of every member. The two sets are disjoint and never hold this validator.
+// Verdict is this validator's assessment of every member. The first two sets are disjoint and never hold this validator.
 type Verdict struct {
 	// Unavailable members are silent or not ready.
 	Unavailable chain.Bitmap
 	// Degraded members run and may vote, so they still get blocks, but nothing should depend on their speed.
 	Degraded chain.Bitmap
+	// Distant holds the degraded members whose round trip still lets a batch or a proposer wait for them.
+	Distant chain.Bitmap
 	// Conditions is indexed by ID. It includes this validator, and conditions that are too common to exclude for.
 	Conditions [chain.MaxValidators]Condition
 	// HasFaultyLink means that this validator's own link fails its test, or failed during the last heartbeats. Both sets
@@ -46,6 +48,10 @@ type Verdict struct {
 
 // GetSuspects returns the members that should be left out of the live set.
 func (v *Verdict) GetSuspects() chain.Bitmap { return v.Unavailable.Union(v.Degraded) }
+
+// GetUnawaited returns the suspects that no batch should wait for. A member that is distant from few others stays live,
+// and they must not drop its replies.
+func (v *Verdict) GetUnawaited() chain.Bitmap { return v.GetSuspects().Subtract(v.Distant) }
 
 const (
 	// A process that fails again within relapseSlots stays suspected until a third failure is overdue, and for at least
@@ -174,9 +180,14 @@ func (w *Watcher) buildVerdict() *Verdict {
 			verdict.Conditions[w.self] = Lagging
 		}
 	}
-	verdict.Degraded = removeCommonFaults(w.roster, verdict.Degraded, verdict.Unavailable, deaf)
+	verdict.Degraded = removeCommonFaults(w.roster, verdict.Degraded, verdict.Unavailable, deaf).Union(deaf.Intersect(w.excluded))
 	if verdict.HasFaultyLink {
 		verdict.Unavailable, verdict.Degraded = verdict.Unavailable.Intersect(w.excluded), verdict.Degraded.Intersect(w.excluded)
+	}
+	for id := range verdict.Degraded.All() {
+		if w.conditions[id] == Delayed && w.peers[id].hasClockSample {
+			verdict.Distant.Set(id)
+		}
 	}
 	return verdict
 }

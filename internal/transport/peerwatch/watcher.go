@@ -104,9 +104,11 @@ type peer struct {
 	ownTimestamps    [4]timestamp
 	echoedAt         time.Time
 	hasSlowRoundTrip bool
-	offset           time.Duration
-	measuredAt       time.Time
-	datagramCounts   DatagramCounts // at the last heartbeat stage
+	// hasClockSample means that the last echo was within maxSampleRoundTrip.
+	hasClockSample bool
+	offset         time.Duration
+	measuredAt     time.Time
+	datagramCounts DatagramCounts // at the last heartbeat stage
 
 	// These are from its last heartbeat.
 	instance         uint64
@@ -234,7 +236,7 @@ func (w *Watcher) recordEcho(now time.Time, sender *peer, received heartbeat, re
 	requestedNs, arrivedNs := clock.ToSteady(requestedAt).UnixNano(), clock.ToSteady(now).UnixNano()
 	offset, hasSample := received.measureOffset(requestedNs, arrivedNs)
 	sender.hasSlowRoundTrip = !hasSample || received.measureRoundTrip(requestedNs, arrivedNs) > MaxRoundTrip
-	sender.isDelayed = sender.isDelayed && sender.hasSlowRoundTrip
+	sender.isDelayed, sender.hasClockSample = sender.isDelayed && sender.hasSlowRoundTrip, hasSample
 	if !hasSample {
 		return
 	}
