@@ -1,0 +1,103 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/lab/knownissue"
+)
+
+// checkPayoutRowHeld returns an error if the wallet has sent the row at index of the payment "week". No payout is
+// approved, so a row that is sent is rejected.
+func (p *testPhone) checkPayoutRowHeld(index int) error {
+	time.Sleep(recoveryTimeout)
+	payment, err := p.GetPayment("week")
+	p.n.Require(err)
+	switch row := payment.Rows[index]; row.Status {
+	case StatusRejected:
+		return fmt.Errorf("the payout has sent row %d, whose account another copy had paid from own money", index)
+	case StatusQueued, StatusSent:
+		p.n.t.Fatalf("row %d is %s, expected held or an outcome", index, row.Status)
+	}
+	return nil
+}
+
+// The first phone pays account 11 while the payout is held. Its transaction collides with the resolved payout's.
+func TestKnownIssueResolvedPayoutMissesOwnMoneySinceItsHold(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		rows, first := buildList(2, 5), n.connectPhone(0, lossless)
+		first.payAndConfirm("first row", rows[0])
+		n.Require(first.Close())
+		second := n.restoreFromPhrase(0).enterPayout(rows)
+		second.waitForStatus("week", StatusHeld, recoveryTimeout)
+		n.Require(second.Close())
+		first.start().payAndConfirm("second row", rows[1])
+		n.Require(first.Close())
+		second.start().payHeldAgain("week")
+		knownissue.ExpectFailure(n.t, second.checkPayoutRowHeld(1))
+	})
+}
+
+// The check reveals an unrelated purchase. The first phone's next payment collides with the payout's transaction.
+func TestKnownIssuePayoutMissesOwnMoneyAfterItsCheck(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		rows, second := buildList(2, 5), n.restoreFromPhrase(0).checkBalance()
+		n.Require(second.Close())
+		first := n.connectPhone(0, lossless)
+		first.payAndConfirm("purchase", newOutput(1, 1))
+		n.Require(first.Close())
+		second.start().enterPayout(rows).waitForCheck()
+		n.Require(second.Close())
+		first.start().payAndConfirm("second row", rows[1])
+		n.Require(first.Close())
+		knownissue.ExpectFailure(n.t, second.start().checkPayoutRowHeld(1))
+	})
+}
+
+func TestKnownIssueCodeOfAPayoutCorrectionMissesOwnMoney(t *testing.T) {
+	row := newOutput(10, 5)
+	runWithOlderCopy(t, func(phone *testPhone) { phone.payAndConfirm("own money", row) }, func(phone *testPhone) {
+		order := Order{Key: "week", Outputs: []Output{row}, PayoutID: DerivePayoutID("week"), IsKeyNew: true, List: &ListLink{Key: "list"}}
+		payment, err := phone.SignCode(order, "")
+		phone.n.Require(err)
+		var violation error
+		if payment.Code != "" {
+			phone.n.connectPhone(1, lossless).carry(payment.Code, StatusRejected, recoveryTimeout) // No payout is approved.
+			violation = errors.New("the ledger has executed a code for a row that another copy had paid from own money")
+		}
+		knownissue.ExpectFailure(phone.n.t, violation)
+	})
+}
+
+func TestKnownIssueListOfOneRowIsTakenForAPurchase(t *testing.T) {
+	for _, key := range []string{"week", "another key"} {
+		t.Run(key, func(t *testing.T) {
+			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+				lost := n.connectPhone(0, lossless)
+				_, err := lost.Pay(Order{Key: key, Outputs: buildList(1, 4), HasRandomKey: true, IsKeyNew: true, List: &ListLink{Key: key}})
+				n.Require(err)
+				lost.waitForStatus(key, StatusConfirmed, recoveryTimeout)
+				n.Require(lost.Close())
+				var phone *testPhone
+				if key == "week" {
+					phone = n.replaceKey()
+				} else {
+					phone = n.restoreFromPhrase(0)
+				}
+				knownissue.ExpectFailure(n.t, phone.enterPayout(buildList(3, 5)).checkPayoutRowHeld(0))
+			})
+		})
+	}
+}
+
+func TestKnownIssueQueuedPayoutRowGetsNoCancelCode(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		_, err := n.openOfflinePhone(0).enterPayout(buildList(1, 5)).SignCancelCode("week")
+		if !errors.Is(err, ErrNotSynchronized) {
+			n.Require(err)
+		}
+		knownissue.ExpectFailure(n.t, err)
+	})
+}
