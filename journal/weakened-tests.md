@@ -70,7 +70,7 @@ The deadline counts from a payment's scheduled arrival, and no miss exceeds its 
 |---|---|
 | `overload-small.toml` | **Justified, and as strict for the busiest phone, but weaker for the others.** Its packets held 23 payments and not 25, so it needs 101 and has 120 s for lost slots, in place of the intended 200. The limit stays. Only 32 phones, each with over 800 payments, ended after the 550 s of 0.3.0. But one limit covers all phones, so a network that drained 500 s later would pass too. The scenario of 0.3.0 is therefore kept, with its limit, as `overload-small-even.toml` |
 | `carried.toml`, `carried-long-outages.toml` | **Justified and stricter.** Every payment now needs an outcome, and both runs would have failed at 60 s, during a wallet's documented delay. The limits are 3.9 and 2.8 times what the runs needed, so they detect a lost payment, and not one that waits too long |
-| `.ci/run` | The timeouts of 50 minutes bound no behaviour. The two ARM patterns together match every test. Emulation newly omits two tests and the expected failures, none of which 0.3.0 had, and they run natively. As strict. Since then, the timeouts and omissions of 0.3.0 have been restored, with three parts for 32-bit ARM |
+| `.ci/run` | The timeouts of 50 minutes bound no behaviour. The two ARM patterns together match every test. Emulation newly omits two tests and the expected failures, none of which 0.3.0 had, and they run natively. As strict. Since then, the timeouts and omissions of 0.3.0 have been restored, with three parts for 32-bit ARM and two for the race detector |
 
 ## Restored
 
