@@ -24,22 +24,6 @@ func (p *testPhone) checkPayoutRowHeld(index int) error {
 	return nil
 }
 
-// The first phone pays account 11 while the payout is held. Its transaction collides with the resolved payout's.
-func TestKnownIssueResolvedPayoutMissesOwnMoneySinceItsHold(t *testing.T) {
-	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-		rows, first := buildList(2, 5), n.connectPhone(0, lossless)
-		first.payAndConfirm("first row", rows[0])
-		n.Require(first.Close())
-		second := n.restoreFromPhrase(0).enterPayout(rows)
-		second.waitForStatus("week", StatusHeld, recoveryTimeout)
-		n.Require(second.Close())
-		first.start().payAndConfirm("second row", rows[1])
-		n.Require(first.Close())
-		second.start().payHeldAgain("week")
-		knownissue.ExpectFailure(n.t, second.checkPayoutRowHeld(1))
-	})
-}
-
 // The check reveals an unrelated purchase. The first phone's next payment collides with the payout's transaction.
 func TestKnownIssuePayoutMissesOwnMoneyAfterItsCheck(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
@@ -68,36 +52,5 @@ func TestKnownIssueCodeOfAPayoutCorrectionMissesOwnMoney(t *testing.T) {
 			violation = errors.New("the ledger has executed a code for a row that another copy had paid from own money")
 		}
 		knownissue.ExpectFailure(phone.n.t, violation)
-	})
-}
-
-func TestKnownIssueListOfOneRowIsTakenForAPurchase(t *testing.T) {
-	for _, key := range []string{"week", "another key"} {
-		t.Run(key, func(t *testing.T) {
-			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-				lost := n.connectPhone(0, lossless)
-				_, err := lost.Pay(Order{Key: key, Outputs: buildList(1, 4), HasRandomKey: true, IsKeyNew: true, List: &ListLink{Key: key}})
-				n.Require(err)
-				lost.waitForStatus(key, StatusConfirmed, recoveryTimeout)
-				n.Require(lost.Close())
-				var phone *testPhone
-				if key == "week" {
-					phone = n.replaceKey()
-				} else {
-					phone = n.restoreFromPhrase(0)
-				}
-				knownissue.ExpectFailure(n.t, phone.enterPayout(buildList(3, 5)).checkPayoutRowHeld(0))
-			})
-		})
-	}
-}
-
-func TestKnownIssueQueuedPayoutRowGetsNoCancelCode(t *testing.T) {
-	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-		_, err := n.openOfflinePhone(0).enterPayout(buildList(1, 5)).SignCancelCode("week")
-		if !errors.Is(err, ErrNotSynchronized) {
-			n.Require(err)
-		}
-		knownissue.ExpectFailure(n.t, err)
 	})
 }

@@ -158,3 +158,55 @@ func (p *testPhone) correctPayout(key string, outputs ...Output) {
 	_, err := p.Pay(Order{Key: key, Outputs: outputs, PayoutID: DerivePayoutID("week"), IsKeyNew: true, List: &ListLink{Key: "week"}})
 	p.n.Require(err)
 }
+
+// The first phone pays the second row while the payout is held. An uncarried code prevents a collision of sequence numbers.
+func TestResolvedPayoutHoldsOwnMoneySinceItsHold(t *testing.T) {
+	for name, hasCode := range map[string]bool{"collision": false, "no collision": true} {
+		t.Run(name, func(t *testing.T) {
+			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+				rows, first := buildList(3, 5), n.connectPhone(0, lossless)
+				first.payAndConfirm("first row", rows[0])
+				n.Require(first.Close())
+				second := n.restoreFromPhrase(0).enterPayout(rows)
+				second.waitForStatus("week", StatusHeld, recoveryTimeout)
+				n.Require(second.Close())
+				if first.start(); hasCode {
+					_, err := first.SignCode(Order{Key: "code", Outputs: []Output{newOutput(1, 1)}, IsKeyNew: true}, "")
+					n.Require(err)
+				}
+				first.payAndConfirm("second row", rows[1])
+				n.Require(first.Close())
+				// No payout is approved, so the row that is sent is rejected.
+				second.start().expectResolvedRows(second.payHeldAgain, StatusHeld, StatusHeld, StatusRejected)
+			})
+		})
+	}
+}
+
+func TestQueuedPayoutRowGetsACancelCode(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		_, err := n.openOfflinePhone(0).enterPayout(buildList(1, 5)).SignCancelCode("week")
+		n.Require(err)
+	})
+}
+
+func TestOwnMoneyListOfOneRowHoldsAPayout(t *testing.T) {
+	for _, key := range []string{"week", "another key"} {
+		t.Run(key, func(t *testing.T) {
+			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+				lost := n.connectPhone(0, lossless)
+				_, err := lost.Pay(Order{Key: key, Outputs: buildList(1, 4), HasRandomKey: true, IsKeyNew: true, List: &ListLink{Key: key}})
+				n.Require(err)
+				lost.waitForStatus(key, StatusConfirmed, recoveryTimeout)
+				n.Require(lost.Close())
+				var phone *testPhone
+				if key == "week" {
+					phone = n.replaceKey()
+				} else {
+					phone = n.restoreFromPhrase(0)
+				}
+				n.Require(phone.enterPayout(buildList(3, 5)).checkPayoutRowHeld(0))
+			})
+		})
+	}
+}

@@ -10,6 +10,6 @@ The wallet does not remember the decision for the next week.
 
 **Fix.** `mayRepeatOwnMoney` ignores a payment of one row at another amount too, unless it has the payout's key, or the order is an amendment or has one row.
 
-**Cost.** An own-money list of one row with another amount looks like a purchase, unless it has the ID under the present key.
+**Failed first.** An own-money list of one row with another amount [looked like a purchase](bug-one-row-list-taken-for-purchase.md).
 
 **Test.** `TestPayoutIsHeldByASinglePaymentOnlyAtTheAmountOfItsRow`.

@@ -241,6 +241,7 @@ func (b *Book) ResolveHeld(order *Order, decision Decision) {
 	order.IsResolved, order.HasSeenForeign, order.ComparisonEnd = true, true, b.ForeignEnd
 	order.PaysAllAccounts = decision == DecisionPayAll
 	b.resetLimit(order)
+	b.RequireCheck(order)
 	if len(order.Rows) == 1 && !order.isResolvedList() && !order.skipsRowsOfKey() {
 		b.compareOrder(order) // The user has decided on this very row.
 	}

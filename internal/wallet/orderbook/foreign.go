@@ -42,6 +42,8 @@ type ForeignPart struct {
 	Rows        []ledger.Output    `json:"rows"`
 	Outcomes    []ledger.Outcome   `json:"outcomes"`
 	IsPayout    bool               `json:"payout,omitempty"`
+	// IsListStart distinguishes a list of one row from a single payment.
+	IsListStart bool `json:"list_start,omitempty"`
 }
 
 // loadForeign marks everything up to ForeignEnd as unread if an earlier release stored the account, and any withheld
@@ -94,6 +96,8 @@ func (b *Book) addUnread(end uint64, own []SettledEntry) {
 		if !order.HasSeenForeign {
 			b.MarkChanged(order)
 			order.HasSeenForeign, order.IsResolved = true, false
+			b.requireComparison(order)
+		} else if order.skipsRowsOfKey() && !order.CancelRequested { // Neither its limit nor the ledger covers own money.
 			b.requireComparison(order)
 		}
 	}
@@ -190,6 +194,7 @@ func splitForeignParts(contents *ledger.UnsignedTransaction, outcomes []ledger.O
 		count := part.RowCount
 		fingerprint := ledger.ComputeFingerprint(part.Tag, contents.Payout, rows[:count])
 		foreign := ForeignPart{Tag: part.Tag[:], Fingerprint: fingerprint, Rows: rows[:count], Outcomes: outcomes[:count], IsPayout: isPayout}
+		foreign.IsListStart = contents.Check == ledger.CheckListStart
 		if part.HasID() {
 			foreign.ID = part.ID[:]
 		}

@@ -28,9 +28,11 @@ func (b *Book) isBlocked(order *Order, sequence uint64) bool {
 }
 
 // needsCheck reports whether the order waits for a new proof. The ledger does not refuse a payout's list whose rows another
-// copy has paid without the payout, so only a proof before its first transaction shows that.
+// copy has paid without the payout, so only a proof before its first transaction, or after ResolveHeld, shows that.
+// Its cancellation pays nothing.
 func (o *Order) needsCheck() bool {
-	return o.IsUntagged || len(o.PayoutID) > 0 && o.isList() && o.needsComparison() && !o.IsResolved && o.IsUnstarted()
+	isUnstartedPayout := len(o.PayoutID) > 0 && o.isList() && o.needsComparison() && !o.IsResolved && o.IsUnstarted()
+	return o.IsUntagged || !o.CancelRequested && (isUnstartedPayout || o.skipsRowsOfKey() && o.IsSentByPhone())
 }
 
 // awaitsCheck reports whether an order with needsCheck lacks a proof. Its first code needs no new one, since the phone
