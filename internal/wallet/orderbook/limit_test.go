@@ -34,11 +34,12 @@ func TestUnexplainedEntryDelaysAnUnstartedListOnlyAfterTheReplyLag(t *testing.T)
 // The other copy has made one payment before the payout is entered, and 100 transactions then follow.
 func TestPayoutIsNotHeldForAForeignEntryThatCannotHaveExecutedIt(t *testing.T) {
 	for name, testCase := range map[string]struct {
-		isRead, isKeyNew, isRepeat bool
-		expected                   Status
+		isRead, isKeyNew, isRepeat, hasOtherAccounts bool
+		expected                                     Status
 	}{
-		"read": {true, false, true, StatusQueued}, "new key": {false, true, true, StatusQueued},
-		"unread": {false, false, true, StatusHeld}, "new key without IsRepeat": {false, true, false, StatusHeld},
+		"read": {true, false, true, false, StatusQueued}, "new key": {false, true, true, false, StatusQueued},
+		"unread": {false, false, true, false, StatusHeld}, "new key without IsRepeat": {false, true, false, false, StatusHeld},
+		"read, no IsRepeat, other accounts": {true, false, false, true, StatusQueued},
 	} {
 		m := newListModel(t, 0)
 		book, other := m.books[0], m.books[1]
@@ -49,6 +50,11 @@ func TestPayoutIsNotHeldForAForeignEntryThatCannotHaveExecutedIt(t *testing.T) {
 		payout := newOrder(1000, "payout", 2)
 		payout.PayoutID, payout.IsKeyNew = make([]byte, len(ledger.PayoutID{})), testCase.isKeyNew
 		payout.IsRepeat = testCase.isRepeat // The other copy's payment is to the same account.
+		if testCase.hasOtherAccounts {
+			for index := range payout.Rows {
+				payout.Rows[index].Recipient += 1000
+			}
+		}
 		if book.AddOrder(payout); testCase.isRead {
 			book.ReadPage(0, &ledger.Page{Sent: m.entries}, false)
 		}
