@@ -72,3 +72,19 @@ These rules accept no marked file that either earlier version refused, and refus
 They still refuse 57 clean files that a18b39e accepted, of the three kinds above: 15 for a filled field beside bands, and 42 for a word for currency or a number after "Unit" or "in".
 
 **Cost.** An empty column such as "Amount in local currency" needs the header `amount (USD)`.
+
+## Scales in unlisted forms
+
+**Found by** a language-model tester, with `payout approve`, `payout run` and `wallet pay-list` on four validators. It is open, and a18b39e has it too.
+
+| paid unscaled | refused | cause |
+|---|---|---|
+| "Unit: 1000 (January 2027)", "Figures in 1,000 - Week 2" | "Unit: 1000", "Figures in 1,000" | Without a currency, `multiplier` needs the end of the text or of a clause after the number |
+| "Thousands of 2027 USD" | "Thousands of USD" | The currency must follow the scale directly |
+| "Amounts in USD excluding the last three zeros" | "Amounts in USD (thousands)" | The label ends at "excluding", and the rest has no listed word |
+
+The reader also accepts "Week 2 (1000 USD)", "Week 2 x1000", "'000 USD", and the cells `Unit:`, `25`, `USD`, which it takes for a department.
+Of 17,212 generated titles, each a scale or a currency with a date, a year, a department or other text beside it, a18b39e accepts 7,865 and 0bbdbba 2,005; many of those are ambiguous.
+Only two are newly accepted, and both name a department: `Business Unit,1000,USD` and `Housing Unit,1000,USD`.
+
+**Test.** `TestKnownIssueScaleInAnUnlistedFormIsIgnored`.

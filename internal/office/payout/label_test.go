@@ -114,6 +114,27 @@ func TestKnownIssueSlangForACurrencyInATitleIsIgnored(t *testing.T) {
 	}
 }
 
+// expectWrongAcceptance expects a list in USD to be accepted under each of titles, although it should be refused.
+func expectWrongAcceptance(t *testing.T, titles ...string) {
+	for _, title := range titles {
+		t.Run(title, func(t *testing.T) {
+			var violation error
+			if result := describeResult(buildTitledList(title), dollarOptions); strings.HasPrefix(result, "total ") {
+				violation = errors.New("the file is accepted with the " + result)
+			}
+			knownissue.ExpectFailure(t, violation)
+		})
+	}
+}
+
+func TestKnownIssueScaleInAnUnlistedFormIsIgnored(t *testing.T) {
+	for _, title := range []string{"Unit: 1000", `"Figures in 1,000"`, "Thousands of USD", "Unit: 1/100 USD"} {
+		requireResult(t, title, buildTitledList(title), dollarOptions, "row 1: the file names the currency")
+	}
+	expectWrongAcceptance(t, "Unit: 1000 (January 2027)", "Unit: 1000 10/01/2027", `"Figures in 1,000 - Week 2"`, "Thousands of 2027 USD",
+		"Figures in 1000 2027 USD", "Week 2 (1000 USD)", "Week 2 x1000", "'000 USD", "Unit:,25,USD", "Amounts in USD excluding the last three zeros")
+}
+
 func TestScaleBeforeACurrencyOrAnUnnamedCurrencyIsRefused(t *testing.T) {
 	for expected, titles := range map[string][]string{
 		"row 1: the file names the currency": {
