@@ -88,3 +88,15 @@ Of 17,212 generated titles, each a scale or a currency with a date, a year, a de
 Only two are newly accepted, and both name a department: `Business Unit,1000,USD` and `Housing Unit,1000,USD`.
 
 **Test.** `TestKnownIssueScaleInAnUnlistedFormIsIgnored`.
+
+## What the testers' marked workbooks still pay
+
+At 0bbdbba, `payout check` accepts 22 of the 527 marked workbooks, and a18b39e accepts each of them too. "Unit: 1/100 USD" is refused.
+
+| count | kind | test |
+|---|---|---|
+| 12 | A word of cancellation follows "no", or stands beside a card or a relative | `TestKnownIssueRowCancelledByAnUnknownMarkIsPaid` |
+| 2 | A fill that looks like bands | The same |
+| 4 | "Kenyan money", or a rate or remark after the network's code | `TestKnownIssueSlangForACurrencyInATitleIsIgnored` |
+| 1 | "Amounts in USD excluding the last three zeros" | `TestKnownIssueScaleInAnUnlistedFormIsIgnored` |
+| 3 | No mark: the generator wrote "= cancelled" and "=> cancelled" as formulas. As text, the two legends are refused | None |

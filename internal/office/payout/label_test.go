@@ -112,6 +112,7 @@ func TestKnownIssueSlangForACurrencyInATitleIsIgnored(t *testing.T) {
 	for _, title := range []string{"Week 2, 50 quid each", "Kenyan money"} {
 		t.Run(title, func(t *testing.T) { knownissue.ExpectFailure(t, checkRefused(buildTitledList(title))) })
 	}
+	expectWrongAcceptance(t, `"Local currency: USD, 130"`, `"Exchange rate local currency (USD), 130"`, `"Paid in local currency (USD, converted)"`)
 }
 
 // expectWrongAcceptance expects a list in USD to be accepted under each of titles, although it should be refused.

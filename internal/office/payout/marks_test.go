@@ -157,6 +157,14 @@ func TestKnownIssueRowCancelledByAnUnknownMarkIsPaid(t *testing.T) {
 	t.Run("remark", func(t *testing.T) {
 		knownissue.ExpectFailure(t, checkRefused([]byte(fillAccounts("account,amount,note\n$A,50,left the camp"))))
 	})
+	for _, remark := range []string{"Card cancelled", "Cancelled card holder left", "Duplicate card", "Mother deceased", "Approved: no cancelled"} {
+		t.Run(remark, func(t *testing.T) {
+			knownissue.ExpectFailure(t, checkRefused([]byte(fillAccounts("account,amount,note\n$A,50,"+remark))))
+		})
+	}
+	t.Run("irregular bands", func(t *testing.T) {
+		knownissue.ExpectFailure(t, checkRefused(buildColouredList(t, ".y..y.y.", "A", "C", "")))
+	})
 	t.Run("every second row", func(t *testing.T) {
 		knownissue.ExpectFailure(t, checkRefused(buildColouredList(t, ".y.y", "A", "C", "")))
 	})
