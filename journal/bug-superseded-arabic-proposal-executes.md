@@ -12,4 +12,4 @@
 
 **Cost.** An unexecuted proposal is signed again, as under 0.2.0 and 0.3.0, which could not read it.
 
-**Test.** `TestSupersededFormat1ProposalWithAnArabicCommaDoesNotExecute`, `TestFormat1ProposalWithAnArabicCommaIsAcceptedOnlyIfExecuted`.
+**Test.** `TestSupersededFormat1ProposalWithAnArabicCommaDoesNotExecute`, `TestFormat1ProposalWithAnArabicCommaIsAcceptedOnlyIfExecuted`. `TestKnownIssueLedgerApprovesANameWithAnArabicCommaUnderBothIDs` shows that the ledger accepts such a proposal if the office's check is skipped.

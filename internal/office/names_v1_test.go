@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/office/api/apitest"
 	"github.com/bilvana/mixledger/internal/office/payout"
@@ -95,4 +96,25 @@ func TestSupersededFormat1ProposalWithAnArabicCommaDoesNotExecute(t *testing.T) 
 	}
 	requireNoError(t, submitSuperseded(asciiCommaName))
 	requireNoError(t, submitSuperseded(arabicCommaName))
+}
+
+func TestKnownIssueLedgerApprovesANameWithAnArabicCommaUnderBothIDs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := apitest.Start(t, 5)
+		office, replacement := connectFormat1Office(network, "approver-1"), NewPayoutAction(arabicCommaName, []uint32{0}, buildList(2, 1))
+		replacement.Outputs[0].Amount++
+		requireNoError(t, submitAction(t, office, replacement))
+		superseded := approveAction(t, network.Genesis, newFormat1Action(arabicCommaName))
+		superseded.Format = 1
+		_, err := office.SubmitProposal(t.Context(), superseded)
+		requireError(t, err, "sign it again")
+		executeUnchecked(t, office, superseded)
+		record, err := office.Client.GetPayout(t.Context(), payout.DeriveID(superseded.PayoutName))
+		requireNoError(t, err)
+		var violation error
+		if record.IsApproved() {
+			violation = errors.New("the superseded proposal started a second payout with the same name and recipient")
+		}
+		knownissue.ExpectFailure(t, violation)
+	})
 }
