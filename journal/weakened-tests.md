@@ -1,7 +1,21 @@
 # Tests that were loosened, and their state
 
 A language model listed every fault test that had been changed or exempted, and another went through that list. Runs were on a shared 32-core machine with a
-load average of 45 to 120. [replaced-tests.md](replaced-tests.md) and [second-reading.md](second-reading.md) have the earlier readings. The next three sections are second readings of the changes below them.
+load average of 45 to 120. [replaced-tests.md](replaced-tests.md) and [second-reading.md](second-reading.md) have the earlier readings. The next four sections are second readings of the changes below them.
+
+## Second reading of 0bbdbba and 0be66d5
+
+By a language model that wrote neither commit.
+
+| test | verdict |
+|---|---|
+| `TestUnnamedCurrencyInTheHeaderRowIsRefused` | **Justified, and stricter but for one check**: the refusal of KES no longer had to name KES. That is restored |
+| `TestPunctuationBetweenAMultiplierAndItsCurrencyHidesNoScale`, `TestDateTotalOrUnitNumberIsNoScale`, `expectWrongRefusal` | **Justified and stricter.** Every title is kept, and each requires the total or the reason of the refusal |
+| `TestRegistrarSubmitsANameWithAnArabicComma` | **Justified and as strict.** It fails without the check of the genesis format. On a network that began with 0.1.0 the registrar is still refused, as the office guide says |
+| `TestHalfSignedFormat1ProposalWithAnArabicCommaIsRefused` | **A weaker goal, justified.** It required a usable proposal, and now a refusal with a remedy, since no such proposal may execute. On four validators, the remedy paid the row once |
+| `TestSupersededFormat1ProposalWithAnArabicCommaDoesNotExecute` | **Justified and as strict.** It fails without the fix, but its proposal has the current format. `TestKnownIssueLedgerApprovesANameWithAnArabicCommaUnderBothIDs` now requires the refusal of a superseded one of format 1 |
+| `TestOfflineProposalDoesNotPayAFormat1NameWithAnArabicCommaAgain` | **Justified and as strict.** Only its setup changed, and it fails without the comparison of names |
+| `TestPayoutOfFormat1WithAnArabicCommaIsFoundByItsName` | **Justified, and weaker**: its proposal now executes before it is submitted. Its genesis is not of format 1, and the tests of these names passed with every correction of such a payout refused. `TestFormat1ProposalWithAnArabicCommaIsAcceptedOnlyIfExecuted` now fails then |
 
 ## Second reading of the history, block log, origin and fork tests, and of CI
 

@@ -50,6 +50,8 @@ func TestFormat1ProposalWithAnArabicCommaIsAcceptedOnlyIfExecuted(t *testing.T) 
 		executeUnchecked(t, office, proposal)
 		_, err = office.SubmitProposal(t.Context(), proposal)
 		requireNoError(t, err)
+		approver := connectFormat1Office(network, "approver-1")
+		requireNoError(t, approver.checkFormat1Name(t.Context(), proposal.Action)) // as for a correction
 	})
 }
 

@@ -360,7 +360,11 @@ func TestUnnamedCurrencyInTheHeaderRowIsRefused(t *testing.T) {
 		for _, currency := range []string{"KES", "local currency", "LCY"} {
 			options, header := dollarOptions, strings.ReplaceAll(test.header, "%s", currency)
 			options.AmountColumn = strings.ReplaceAll(test.amountColumn, "%s", currency)
-			requireResult(t, header, []byte(header+fillAccounts("\n$A,50")), options, "but the network's currency")
+			expected := "but the network's currency"
+			if currency == "KES" {
+				expected = `"KES", ` + expected
+			}
+			requireResult(t, header, []byte(header+fillAccounts("\n$A,50")), options, expected)
 		}
 	}
 	for _, text := range []string{
