@@ -187,7 +187,8 @@ func (w *wallet) alignSignedDelays() {
 
 // isQueryDelayable is isDelayable for RequestBalance and RequestIncoming, whose query names the account to an exit.
 func (w *wallet) isQueryDelayable() bool {
-	return w.queries.isRequested() && !w.isRecentSend(w.queries.lastCall)
+	// An unsynchronized wallet queries its account at the connection anyway.
+	return w.book.Synchronized && w.queries.isRequested() && !w.isRecentSend(w.queries.lastCall)
 }
 
 // isQueryDelayed is isDelayed for RequestBalance and RequestIncoming.

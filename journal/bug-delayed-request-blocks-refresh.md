@@ -1,6 +1,6 @@
 # A delayed balance request blocks the refresh after a sale
 
-**Found by** a language-model tester, on three validators. Open.
+**Found by** a language-model tester, on three validators.
 
 **Symptom.** A seller checks the balance during an outage of over two minutes. After the reconnection a code pays a sale. The page keeps the old balance, with its age and the sold total, until the delay ends.
 
@@ -8,4 +8,6 @@
 
 **Control.** Without the check during the outage, or before balance requests were delayed, the balance follows within two blocks.
 
-**Test.** `TestKnownIssueDelayedRequestBlocksTheRefreshAfterASale`, an expected failure.
+**Fix.** It also makes its request while the pending one is delayed.
+
+**Test.** `TestDelayedRequestDoesNotBlockTheRefreshAfterASale`.

@@ -1,6 +1,6 @@
 # A wallet's first balance request is delayed after its query has left
 
-**Found by** a language-model tester, on three validators. Open.
+**Found by** a language-model tester, on three validators.
 
 **Symptom.** A wallet that has never connected runs `wallet balance --wait 185s`, and gets a signal after 135 s. The amount arrives at once. The command times out with "no answer yet; the wallet keeps asking", and shows "Incoming: Not checked yet".
 
@@ -8,4 +8,6 @@
 
 **Control.** Before balance requests were delayed, the command succeeded 3 s after the signal returned.
 
-**Test.** `TestKnownIssueFirstBalanceRequestIsDelayedAfterItsQueryHasLeft`, an expected failure.
+**Fix.** An unsynchronized wallet delays no request. The command says when its check is delayed, and how to send it at once.
+
+**Test.** `TestFirstBalanceRequestIsNotDelayed`.

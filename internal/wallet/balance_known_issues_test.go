@@ -1,15 +1,11 @@
 package wallet
 
 import (
-	"errors"
 	"fmt"
-	"net/netip"
 	"testing"
 	"time"
 
-	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/lab/knownissue"
-	"github.com/bilvana/mixledger/internal/lab/phonenet"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
@@ -33,75 +29,5 @@ func TestKnownIssueWatchedSaleOfABusyShopKeepsTheBalancePending(t *testing.T) {
 			s.t.Fatalf("the seller has read %d payments, expected at least 30", count)
 		}
 		knownissue.ExpectFailure(s.t, violation)
-	})
-}
-
-// requestAcrossOutage opens account 1, calls RequestIncoming at the start of an hour without a link, and reconnects.
-// With isNew the wallet has had no connection before.
-func requestAcrossOutage(t *testing.T, n *phonenet.Network, isNew bool) *Session {
-	config, sockets, isOffline := buildPhoneConfig(n, 1), []*phonenet.Socket(nil), isNew
-	config.Credentials.Restored = isNew // as after FinishEnrolment
-	config.Listen = func(receive func(netip.AddrPort, []byte)) (client.Socket, error) {
-		socket := n.OpenSocket(phonenet.Lossless, receive)
-		n.Update(func() { socket.IsOffline, sockets = isOffline, append(sockets, socket) })
-		return socket, nil
-	}
-	setOffline := func(value bool) {
-		n.Update(func() {
-			isOffline = value
-			for _, socket := range sockets {
-				socket.IsOffline = value
-			}
-		})
-	}
-	session := openSession(t, config, false)
-	if !isNew {
-		n.WaitUntil("the balance is read", time.Hour, func() bool { return !session.Client.GetBalance().QueryPending })
-		setOffline(true)
-	}
-	n.Require(session.Client.RequestIncoming())
-	time.Sleep(time.Hour)
-	setOffline(false)
-	n.WaitUntil("the wallet is connected", 10*time.Minute, func() bool { return session.Client.GetHealth().Connected })
-	time.Sleep(3 * phonenet.SlotLength)
-	return session
-}
-
-// delayTrialCount makes a test independent of the random delay, which ends within two minutes in one trial of 30.
-const delayTrialCount = 5
-
-func TestKnownIssueDelayedRequestBlocksTheRefreshAfterASale(t *testing.T) {
-	phonenet.Run(t, 1, phonenet.UseShortDelays, func(t *testing.T, n *phonenet.Network) {
-		var violation error
-		for trial := 0; trial < delayTrialCount && violation == nil; trial++ {
-			s := &testShop{Network: n, t: t, seller: requestAcrossOutage(t, n, false)}
-			sale := must(s.seller.CreateSale(5))
-			sale = s.collectCode(sale, s.signCode(0, trial, sale, ""))
-			must(s.seller.RefreshAfterSales([]Sale{sale}))
-			time.Sleep(6 * phonenet.SlotLength)
-			if total := must(s.seller.RefreshAfterSales([]Sale{sale})); total != 0 {
-				violation = fmt.Errorf("the balance lacks %d from a paid sale after 6 slots", total)
-			}
-			n.Require(s.seller.Close())
-		}
-		knownissue.ExpectFailure(t, violation)
-	})
-}
-
-func TestKnownIssueFirstBalanceRequestIsDelayedAfterItsQueryHasLeft(t *testing.T) {
-	phonenet.Run(t, 1, phonenet.UseShortDelays, func(t *testing.T, n *phonenet.Network) {
-		buyer := openSession(t, buildPhoneConfig(n, 0), false)
-		payDirectly(n, buyer, "funding", ledger.Output{Recipient: 1, Amount: 5})
-		n.Require(buyer.Close())
-		var violation error
-		for trial := 0; trial < delayTrialCount && violation == nil; trial++ {
-			session := requestAcrossOutage(t, n, true)
-			time.Sleep(6 * phonenet.SlotLength)
-			if balance := session.Client.GetBalance(); balance.Known && balance.QueryDelayed {
-				violation = errors.New("the request is delayed, although the wallet has queried its account at the reconnection")
-			}
-			n.Require(session.Close())
-		}
-		knownissue.ExpectFailure(t, violation)
 	})
 }

@@ -394,7 +394,7 @@ func (s *Session) RefreshAfterSales(sales []Sale) (total uint64, err error) {
 			}
 		}
 	}
-	if isStale && !balance.QueryPending && s.Client.GetHealth().Ready {
+	if isStale && (!balance.QueryPending || balance.QueryDelayed) && s.Client.GetHealth().Ready {
 		err = s.Client.RequestIncoming()
 	}
 	return total, err
