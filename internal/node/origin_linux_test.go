@@ -12,6 +12,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/lab/knownissue"
+	"github.com/bilvana/mixledger/internal/storage/store"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
@@ -411,6 +412,27 @@ func TestKnownIssueOriginalWithAnOverwrittenKeyFileCountsAsACopy(t *testing.T) {
 	directory := createEarlierDirectory(t)
 	var violation error
 	if delayFileTimes(t, identityFile, 2*maxFileCreationTime, false); DetectCopy(directory) {
+		violation = errors.New("the original counts as a copy")
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+// A start was killed before it renamed the temporary file of an empty log, and the next one follows a second later.
+func TestKnownIssueOriginalWithAKilledStartCountsAsACopy(t *testing.T) {
+	const name = "evidence.log"
+	directory := createEarlierDirectory(t)
+	requireFixtureStep(t, "leave the temporary file", writeFile(directory, filepath.Join(DataDirectory, name+vfs.TemporarySuffix), nil))
+	if DetectCopy(directory) {
+		t.Fatal("the original counts as a copy before the next start")
+	}
+	time.Sleep(maxEmptyFileCreationTime + 2*clockTick)
+	data, err := vfs.OpenOS(filepath.Join(directory, DataDirectory))
+	requireFixtureStep(t, "open the directory", err)
+	log, err := store.OpenKeyedLog(data, name)
+	requireFixtureStep(t, "open the log", err)
+	requireFixtureStep(t, "close the log", log.Close())
+	var violation error
+	if DetectCopy(directory) {
 		violation = errors.New("the original counts as a copy")
 	}
 	knownissue.ExpectFailure(t, violation)
