@@ -1,7 +1,7 @@
 # Tests that were loosened, and their state
 
 A language model listed every fault test that had been changed or exempted, and another went through that list. Runs were on a shared 32-core machine with a
-load average of 45 to 120. [replaced-tests.md](replaced-tests.md) and [second-reading.md](second-reading.md) have the earlier readings. The next four sections are second readings of the changes below them.
+load average of 45 to 120. [replaced-tests.md](replaced-tests.md) and [second-reading.md](second-reading.md) have the earlier readings. The first sections are second readings of the changes below them.
 
 ## Second reading of 0bbdbba and 0be66d5
 
@@ -16,6 +16,21 @@ By a language model that wrote neither commit.
 | `TestSupersededFormat1ProposalWithAnArabicCommaDoesNotExecute` | **Justified and as strict.** It fails without the fix, but its proposal has the current format. `TestKnownIssueLedgerApprovesANameWithAnArabicCommaUnderBothIDs` now requires the refusal of a superseded one of format 1 |
 | `TestOfflineProposalDoesNotPayAFormat1NameWithAnArabicCommaAgain` | **Justified and as strict.** Only its setup changed, and it fails without the comparison of names |
 | `TestPayoutOfFormat1WithAnArabicCommaIsFoundByItsName` | **Justified, and weaker**: its proposal now executes before it is submitted. Its genesis is not of format 1, and the tests of these names passed with every correction of such a payout refused. `TestFormat1ProposalWithAnArabicCommaIsAcceptedOnlyIfExecuted` now fails then |
+
+## Second reading of d5be69b and 21639c7
+
+By a language model that wrote none of these changes.
+
+| test | verdict |
+|---|---|
+| A refreshed backup of `data/` alone | **Justified and stricter.** The same files, and the mark must now outlast the logs. It calls `persistLogOverwrite` itself, so by reading it does not cover the call in `openReplica` |
+| Keys of an earlier `init` over a new one | **Justified and stricter.** The installation must now succeed, and give a copy |
+| The history test | **Justified and stricter.** One timeout for all members again. By reading only |
+| Two distant mixes | **Justified, but weaker.** The known issue moved from 0.88 s to 1.08 s. Its control at 0.68 s is gone, and no test pays through the fixed pair: the two new ones check only the sets. The original case, run as an ordinary test, lost slots in 2 of 9 runs, for 1 and 7 of 16 phones |
+| `Safe to stop` after a restart | **Justified and stricter.** The same steps, with 60 samples in place of one |
+| An excluded deaf member | **Justified and as strict.** The same steps and condition |
+| `TestStatusTellsTheTruthUnderFaults` | **Justified.** It requires the new `no`, waits until that ends, and keeps every assertion. Only the timeout of `WaitForStatus` bounds that wait, not the documented four slots |
+| A member before its admission | **As strict.** A field was renamed |
 
 ## Second reading of the history, block log, origin and fork tests, and of CI
 
