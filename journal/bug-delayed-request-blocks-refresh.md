@@ -10,4 +10,6 @@
 
 **Fix.** It also makes its request while the pending one is delayed.
 
+**Rerun.** The tester's script passes.
+
 **Test.** `TestDelayedRequestDoesNotBlockTheRefreshAfterASale`.

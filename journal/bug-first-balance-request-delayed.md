@@ -10,4 +10,6 @@
 
 **Fix.** An unsynchronized wallet delays no request. The command says when its check is delayed, and how to send it at once.
 
+**Rerun.** The tester's script passes.
+
 **Test.** `TestFirstBalanceRequestIsNotDelayed`.

@@ -7,8 +7,8 @@ so the chain stays halted until they pass `--disk-is-current`. The same follows 
 No flag is needed after a kill just past the rename, with one affected validator, or if the validators upgrade one by one.
 
 **Cause.** `vfs.replaceFile` reuses the temporary file, and truncates it. The empty log then has the birth time of the killed start and the modification time of the next, so `hasOverwrittenEmptyLog` holds.
-[The fix that added this check](bug-refreshed-data-backup.md) names the cost, but the changelog and the guide advise the flag only after a copy, a `chown`, a `chmod` or a move.
+[The fix that added this check](bug-refreshed-data-backup.md) names the cost.
 
-**Possible fix, not tried.** Removing the temporary file first would cure this release's starts. Those of earlier releases need a sentence in the changelog and the guide.
+**Possible fix, not tried.** Removing the temporary file first would cure this release's starts. It cannot cure those of earlier releases. The changelog names the flag for this case. The check stays, since without it a restored backup reverts blocks.
 
 **Test.** `TestKnownIssueOriginalWithAKilledStartCountsAsACopy`.

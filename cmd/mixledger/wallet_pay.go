@@ -344,11 +344,13 @@ func (c *walletBalanceCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if reply.IsOffline && c.Wait > 0 {
+	switch {
+	case c.Wait <= 0:
+	case reply.IsOffline:
 		err = errors.New("the wallet is offline, so the balance shown is the last verified one; pass --carry to ask through another wallet")
-	} else if reply.Balance.QueryDelayed && c.Wait > 0 {
+	case reply.Balance.QueryDelayed:
 		err = errors.New("the check is delayed after an outage, and the balance shown is the last verified one; repeat the command to send it at once")
-	} else if reply.Balance.QueryPending && c.Wait > 0 {
+	case reply.Balance.QueryPending:
 		err = errors.New("no answer yet; the wallet keeps asking, and the balance shown is the last verified one")
 	}
 	if c.JSON {

@@ -34,7 +34,7 @@ type Status struct {
 	Removed           bool   `json:"removed,omitempty"`
 	InLatestRoster    bool   `json:"in_latest_roster,omitempty"`
 	isRetired         bool   // see Node.isRetired
-	// LacksLinkReports reports that the peers may not have repeated theirs since the start.
+	// LacksLinkReports reports that the peers may not have repeated theirs since the start or a roster change.
 	LacksLinkReports bool `json:"lacks_link_reports,omitempty"`
 	// KeyErased reports that the validator has erased its vote key after its removal.
 	KeyErased bool `json:"key_erased,omitempty"`
@@ -137,8 +137,9 @@ func (n *Node) GetStatus() Status {
 	status.isRetired = n.isRetired(latest, n.signer.PublicKey())
 	status.KeyErased = n.signer.privateKey.Load() == nil
 	status.Members, status.Condition = n.listMembers(state.Directory, state.Self, replicaStatus)
+	status.LacksLinkReports = now.Sub(n.startedAt) < (linkReportSlots+1)*roster.Parameters.BlockInterval ||
+		n.linkReports.hasOutdatedReport(roster)
 	applyLinkReports(status.Members, n.linkReports.listReports(roster))
-	status.LacksLinkReports = now.Sub(n.startedAt) < (linkReportSlots+1)*roster.Parameters.BlockInterval
 	status.HandoverPending, _ = n.checkHandover()
 	status.CommittedAt = n.getCommitTime(header, status.Replica.Stages.Height)
 	status.BlockAge = max(0, now.Sub(status.CommittedAt))

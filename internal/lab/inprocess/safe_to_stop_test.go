@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/node"
 )
 
@@ -31,7 +30,7 @@ func TestRestartedValidatorIsNotSafeToStopWithoutTheLinkReports(t *testing.T) {
 }
 
 // The validator that is asked is the only middle with a link to the exits.
-func TestKnownIssueRosterChangeDropsTheLinkReportsForSafeToStop(t *testing.T) {
+func TestValidatorIsNotSafeToStopWithTheLinkReportsOfAnEarlierRoster(t *testing.T) {
 	t.Parallel()
 	Run(t, 7, func(t *testing.T, n *Network) {
 		const linkedIndex, pollInterval = 1, 10 * time.Millisecond
@@ -53,6 +52,6 @@ func TestKnownIssueRosterChangeDropsTheLinkReportsForSafeToStop(t *testing.T) {
 		parameters := n.Genesis.Parameters
 		parameters.SnapshotBlocks++
 		n.submitChange(chain.RosterChange{Parameters: &parameters})
-		knownissue.ExpectFailure(t, <-result)
+		n.RequireNoError(<-result)
 	})
 }
