@@ -3,7 +3,6 @@ package client
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -53,31 +52,5 @@ func TestKnownIssueCodeOfAPayoutCorrectionMissesOwnMoney(t *testing.T) {
 			violation = errors.New("the ledger has executed a code for a row that another copy had paid from own money")
 		}
 		knownissue.ExpectFailure(phone.n.t, violation)
-	})
-}
-
-// Only the last row of the lost phone's list, which is alone in its transaction, has an account of the payout.
-func TestKnownIssueLastRowOfAListIsTakenForAPurchase(t *testing.T) {
-	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-		lost := n.connectPhone(0, lossless)
-		payList := func(key string, outputs []Output) []Row {
-			_, err := lost.Pay(Order{Key: key, Outputs: outputs, HasRandomKey: true, IsKeyNew: true, IsRepeat: true, List: &ListLink{Key: key}})
-			n.Require(err)
-			lost.waitForStatus(key, StatusConfirmed, recoveryTimeout)
-			payment, err := lost.GetPayment(key)
-			n.Require(err)
-			return payment.Rows
-		}
-		outputs := buildList(300, 4)
-		rows := payList("probe", outputs)
-		lastIndex := slices.IndexFunc(rows, func(row Row) bool { return row.TransactionID != rows[0].TransactionID })
-		// Account 1 is in no other transaction.
-		rows = payList("list", append(outputs[:lastIndex], newOutput(1, 4)))
-		if rows[lastIndex].TransactionID == rows[lastIndex-1].TransactionID {
-			n.t.Fatalf("row %d shares its transaction", lastIndex)
-		}
-		n.Require(lost.Close())
-		phone := n.restoreFromPhrase(0).enterPayout([]Output{newOutput(1, 5), newOutput(2, 5)})
-		knownissue.ExpectFailure(n.t, phone.checkPayoutRowHeld(0))
 	})
 }

@@ -27,7 +27,7 @@ I undid that. Copies that run by the end of the first slot do launch.
 block then returns to a volume snapshot of t. If no later member runs, all disks and messages are equal in both. A protocol that resumes in
 the first run reverts the block in the second. The testers' case with all four restored passes only because it copies files. The same
 argument covers a false
-`--disk-is-current`; and a plain approval by a quorum of snapshots.
+`--disk-is-current`; and a plain approval by a quorum of snapshots. `TestKnownIssueApproverWhoFalselyClaimsACurrentDiskRevertsBlocks` shows the false claim.
 
 **Cost.** After over two-thirds of the stake stops at once, the chain needs every member, and 6 s from their starts, or a restart. One
 silent faulty member can force that restart. Moving a third of the directories during a power loss needs one too.

@@ -72,3 +72,5 @@ Each confirmed all 104,318 payments, and passed the record check and `bench inva
 | overdue payments | first block after healing (s) | backlog cleared after healing (s) |
 |---|---|---|
 | 19,795; 19,792; 19,789 | 4.2; 4.4; 4.5 | 33; 33; 33 |
+
+`TestKnownIssueOverloadMakesValidatorsSuspectsOrCostsBlocks` shows what stays open far beyond the design point.

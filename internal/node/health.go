@@ -103,7 +103,7 @@ func (s *Status) findStopObstacle() string {
 	case !hasOtherMix:
 		return fmt.Sprintf("it is the last mix of layer %d, so payments would stop", s.Layer)
 	case s.LacksLinkReports:
-		return "it has just started or changed its roster, so it cannot yet tell whether the links between the others work"
+		return "it has just started or the roster has changed, so it cannot yet tell whether the links between the others work"
 	}
 	return ""
 }

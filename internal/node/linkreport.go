@@ -74,13 +74,13 @@ func (t *linkReportTable) listReports(roster *chain.Roster) []linkReport {
 	return reports
 }
 
-// hasOutdatedReport reports whether a peer has named a fault under an earlier roster, and may yet repeat it.
+// hasOutdatedReport reports whether a peer has named a fault under another roster, so that listReports omits it.
 func (t *linkReportTable) hasOutdatedReport(roster *chain.Roster) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for id := range roster.Occupied().All() {
 		r := t.byID.Get(id)
-		if r.linkReport != (linkReport{}) && r.rosterEpoch < roster.Epoch &&
+		if r.linkReport != (linkReport{}) && r.rosterEpoch != roster.Epoch &&
 			time.Since(r.receivedAt) < (linkReportSlots+1)*roster.Parameters.BlockInterval {
 			return true
 		}

@@ -42,8 +42,8 @@ type ForeignPart struct {
 	Rows        []ledger.Output    `json:"rows"`
 	Outcomes    []ledger.Outcome   `json:"outcomes"`
 	IsPayout    bool               `json:"payout,omitempty"`
-	// IsListStart distinguishes a list of one row from a single payment.
-	IsListStart bool `json:"list_start,omitempty"`
+	// IsListPart distinguishes one row of a list from a single payment.
+	IsListPart bool `json:"list_part,omitempty"`
 }
 
 // loadForeign marks everything up to ForeignEnd as unread if an earlier release stored the account, and any withheld
@@ -194,7 +194,7 @@ func splitForeignParts(contents *ledger.UnsignedTransaction, outcomes []ledger.O
 		count := part.RowCount
 		fingerprint := ledger.ComputeFingerprint(part.Tag, contents.Payout, rows[:count])
 		foreign := ForeignPart{Tag: part.Tag[:], Fingerprint: fingerprint, Rows: rows[:count], Outcomes: outcomes[:count], IsPayout: isPayout}
-		foreign.IsListStart = contents.Check == ledger.CheckListStart
+		foreign.IsListPart = contents.Check != ledger.CheckNone
 		if part.HasID() {
 			foreign.ID = part.ID[:]
 		}

@@ -173,7 +173,7 @@ func (b *Book) mayRepeatOwnMoney(order *Order) bool {
 	mayRepeat := func(entry *ForeignEntry, part ForeignPart) bool {
 		for index, row := range part.Rows {
 			_, isEqual := identity.rowIndexes[row]
-			isComparable := isEqual || recipients[row.Recipient] && (countsAnyAmount || len(part.Rows) > 1 || part.IsListStart)
+			isComparable := isEqual || recipients[row.Recipient] && (countsAnyAmount || len(part.Rows) > 1 || part.IsListPart)
 			if isComparable && (order.isNewPayoutList() && isPaid(part.Outcomes[index]) || !order.IsKeyNew && !b.hasUsableTag(entry, part)) {
 				return true
 			}
