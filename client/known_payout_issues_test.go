@@ -54,3 +54,27 @@ func TestKnownIssueCodeOfAPayoutCorrectionMissesOwnMoney(t *testing.T) {
 		knownissue.ExpectFailure(phone.n.t, violation)
 	})
 }
+
+// The queue exceeds a packet, so the purchase shares a transaction with a list that has no account of the payout.
+func TestKnownIssuePurchaseMergedWithAListHoldsAPayout(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		lost := n.newPhone(0, lossless).start()
+		lost.pay("list", buildList(2, 4)...)
+		lost.pay("purchase", newOutput(1, 1))
+		for index := range 10 {
+			lost.pay(fmt.Sprint("other ", index), newOutput(3, 1))
+		}
+		list, _ := lost.waitForStatus("list", StatusConfirmed, recoveryTimeout)
+		purchase, _ := lost.waitForStatus("purchase", StatusConfirmed, recoveryTimeout)
+		if purchase.Rows[0].TransactionID != list.Rows[0].TransactionID {
+			n.t.Fatal("the purchase does not share the list's transaction")
+		}
+		n.Require(lost.Close())
+		phone := n.restoreFromPhrase(0).enterPayout([]Output{newOutput(1, 5), newOutput(2, 5)})
+		var violation error
+		if phone.checkPayoutRowHeld(0) == nil {
+			violation = errors.New("a single payment of another amount holds the payout")
+		}
+		knownissue.ExpectFailure(n.t, violation)
+	})
+}
