@@ -7,6 +7,6 @@ After a restore, both weekly payouts with that account were held until `pay-all`
 
 **Cause.** `IsListPart` is set for every part of a transaction with a check, and `canMerge` lets a single payment share `CheckTags`. The command line, the page and `mobile` give their lists a stronger check, which a purchase does not share.
 
-**Possible fix, not tried.** Count only `CheckRecipients` and `CheckListStart`. The last row of a list without `HasRandomKey` would then pass for a purchase again.
+**Possible fix, not tried.** Count only `CheckRecipients` and `CheckListStart`. The last row of a list without `HasRandomKey` would then pass for a purchase again, and be paid twice, so the hold stays.
 
 **Test.** `TestKnownIssuePurchaseMergedWithAListHoldsAPayout`.

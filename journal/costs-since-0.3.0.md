@@ -52,6 +52,7 @@ Each `bug-*.md` has the reasons. docs/performance.md has the alternating runs of
 - A restored wallet reads about 7 payments, or 80 rows of a list, per two slots. An ID, also of a payout, waits for that (within 24 slots for 61 transactions; 4 before), and is held at once beyond 256 unread transactions. `resolve pay` of such a payout then waits for all of them. So does a payout's list, retry or correction without an ID, unless it has `--repeat`. On every wallet, each first waits two slots for a check of the account, and again after `resolve pay`, which also pauses to read each new transaction of another copy. Each needs `pay-all` if a transaction of another copy is not disclosed, or if another copy paid a list to one of its accounts from own money; `--repeat` avoids the latter, except with an ID after a key replacement. A payment without an ID waits only for those of the last hour.
 - A packet holds 25 merged single payments in place of 41. A list waits about four slots if its own wallet pays one of its accounts meanwhile, and later payments to its accounts then wait for it. A released list takes two more slots, and so does a library's list of several parts without `IsKeyNew`.
 - `resolve pay` of a list first waits for the whole unread history, at the rate above, and holds each row whose account another copy has ever paid. A new week after a restore needs `pay-all`, and an interrupted later week without its ID needs a file of the remaining rows. Both dismiss each row whose account another copy has paid since the ID's first use, unless the ID and the amount are proven, so also one that a later week paid. `pay-all` of a retry or correction waits for the whole history too, and leaves a row held if another copy has paid its account since the list began, or ever if that start is unknown; a due one needs a file of its own. Another copy's wholly rejected transaction counts as the start of every later list with one of its accounts.
+- A purchase that shared a transaction with a library's list holds a restored wallet's payouts to that shop.
 - After any restore, the first purchase with the shop and amount of one that 0.3.0 made can be held.
 - After a key replacement every ID for an old recipient is held, for good. With transactions of format 1, every ID on a restored wallet is.
 - The wallet stores the rows of all other copies' transactions, one hour of payments, 50 lists and the accounts of all older ones; a seized unlocked wallet discloses them.
