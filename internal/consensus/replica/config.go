@@ -62,6 +62,9 @@ type Config struct {
 	Network Network
 	// IsCopy means that the files of FS are known to be copies, as those of a restored backup are.
 	IsCopy bool
+	// IsCheckedOriginal means that the identities of the files of FS were readable, are stable and equal the recorded
+	// ones. IsCopy overrides it. With neither, the identity of the disk is unknown.
+	IsCheckedOriginal bool
 	// HasRestoredFileTimes means that no votes of an earlier release explain the times of the signing files. It implies
 	// IsCopy if such a release may have written them last.
 	HasRestoredFileTimes bool

@@ -53,7 +53,8 @@ func Open(config Config, now time.Time) (*Replica, error) {
 func (r *Replica) openFiles() (err error) {
 	config, g, s := &r.config, r.guard, r.store
 	g.signer, err = signer.Open(signer.Config{
-		ChainID: r.chainID, Key: config.Signer, Scheme: config.Scheme, FS: config.FS, IsCopy: config.IsCopy, MinHeight: config.MinSigningHeight,
+		ChainID: r.chainID, Key: config.Signer, Scheme: config.Scheme, FS: config.FS,
+		IsCopy: config.IsCopy, IsCheckedOriginal: config.IsCheckedOriginal, MinHeight: config.MinSigningHeight,
 		Nonce: r.random.Uint64() ^ uint64(r.clock.now.UnixNano()), Logger: r.logger, CountEvent: r.countSlowPath,
 	})
 	if err != nil {

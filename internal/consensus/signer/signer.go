@@ -35,6 +35,8 @@ type Config struct {
 	FS      vfs.FS
 	// IsCopy means that the files of FS are known to be copies.
 	IsCopy bool
+	// IsCheckedOriginal means that a check of their identities has shown that they are none. IsCopy overrides it.
+	IsCheckedOriginal bool
 	// MinHeight is a Record.Height that FS is known to have reached. A lower one implies IsCopy.
 	MinHeight uint64
 	// Nonce ties replies to this process. It must differ between starts of one validator.
