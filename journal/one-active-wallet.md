@@ -1,0 +1,86 @@
+# One active wallet, and format 5's transaction
+
+## Problem
+
+In 0.4.0 any number of copies of a wallet could pay. That took order tags, order IDs, three kinds of check, list starts, history
+comparisons, held orders and four flags, and the README still listed nine ways to pay twice or to stall. Two rounds of fixes had
+each left another case. The wallet guessed from the history what the ledger could have decided.
+
+## The rules
+
+### The ledger
+
+A transaction divides its rows into *order parts*. A part has an order ID (7 B), and is a single payment or a piece of a list.
+
+**Row identity.** A single payment is identified by its ID alone. A row of a list is identified by the ID, its recipient and an
+interval. The rows of one recipient, sorted by amount, are laid end to end from 0, so a row covers `[offset, offset + amount)`. A
+recipient that occurs once has offset 0. Two rows with one ID *overlap* if either is a single payment, or if they have one recipient
+and their intervals intersect. Neither the packet size nor the file's order changes that, and no set of edited files can pay a
+recipient more than the greatest total that one of them has for it.
+
+The first case that applies to a row decides, whether own money or a payout pays it:
+
+| | case | outcome | recorded |
+|---|---|---|---|
+| L1 | An overlapping row is paid | paid before if it is equal, else order conflict | no |
+| L2 | The transaction has `Since`, and the ledger does not remember every ID from that sent entry on, nor this whole list | forgotten | no |
+| L3 | The part is cancelled | cancelled | as unpaid |
+| L4 | An overlapping row was unpaid in a sent entry whose index is at least the part's `After` | cancelled, or rejected before | as unpaid |
+| L5 | Otherwise it executes | confirmed, or the reason | as paid or unpaid |
+
+`After` is 0 in a first attempt. In a retry it is 1 + the index of the last sent entry with an outcome of the previous attempt, so a
+row pays only if its signer has seen every refusal of it. L4 records too: whoever is shown Rejected may pay cash, even if the
+rejection only repeats an earlier one.
+
+**Memory.** The ledger keeps the records of an account's latest 192 to 384 sent entries, and those of its latest two lists. A key
+replacement and the upgrade to format 5 count as forgetting, since IDs are keyed by the account's secret. The ledger remembers a
+*whole list* while it has the record that began it: a part with `After` = 0 when the ID had no record.
+
+**Admission.** Format 5 admits only its own four first bytes. An earlier transaction that has not executed below the first block of
+format 5 is therefore void, and any proof from such a block that lacks it shows that.
+
+### The wallet
+
+- **W1. IDs.** An order's ID is a keyed hash of its key, or comes from the sale. It is stored with the order.
+- **W2. Limit.** A wallet signs only numbers below its proven `end` + 64. At most 191 other entries can then execute between the
+  proof and that transaction, so the ledger remembers all that the signer did not know.
+- **W3. Stop.** An active wallet that sees a sent entry which it did not sign stops for good, and says that it is replaced.
+- **W4. Takeover.** A restored wallet reads one statement, and numbers its transactions from `end` + a random 512 to 4,031. The first
+  of them to execute closes every number that an earlier wallet can have signed, and makes this one active. That can be a purchase, so
+  the wallet can sign a code at once. Until then it tolerates other entries, and if another wallet closes its numbers first, it stops.
+  If nothing else leaves, it sends a cancel. That waits like a payment after an outage, because a transaction at a new device's
+  first connection would identify it.
+- **W5. Since.** `UnknownEnd` is the index after the last entry that the wallet did not sign. Each order stores the index from which
+  another wallet may have paid it: the proven count at its entry for a new random key, and for a sale that is newer than the last
+  unknown entry; the count at the user's confirmation that no old ID will be reused; and otherwise 0. A transaction carries that
+  as `Since` unless the wallet is active and it is at least `UnknownEnd`. So the ledger, which knows what it has forgotten,
+  decides. After one such outcome, or when the count implies it, the wallet refuses at once.
+- **W6. Latest list.** A list under a new name that pays an account of the latest list is refused until the user says that it is a new
+  list, or that it continues that one. A wallet with unknown entries first takes over, and reads back until it has that list or has
+  passed 192 entries without one. A continued list takes the ID and the outcomes that were read.
+- **W7. Partial lists.** A wallet that sends only the unpaid rows of a list, as in a retry or after the upgrade, uses an `After`
+  above 0, so the ledger does not take them for the whole list.
+
+## Options
+
+| question | option | why not |
+|---|---|---|
+| A recipient twice | One ledger row with the sum | Each output must have its own outcome, and the benchmark's record lists every row |
+| | An occurrence index, by sorted amount | With (A,10) paid and (A,20) rejected, the correction (A,5), (A,10) makes 10 the second occurrence and pays it again |
+| | An index among equal rows, and the file's total as a cap | As safe as intervals, with two numbers in place of one |
+| Attempts | A counter | A restored wallet does not know it, and needs one round trip for each earlier attempt |
+| | The signer's known count in every transaction | It shows whether a payment was signed offline |
+| Takeover | A separate cancel that must be proven first, as in the study | An offline wallet needs two carried codes before it can buy |
+| | A transaction without a sequence number | It can be replayed, unless the ledger keeps every nonce for ever |
+| | Purchases at ordinary numbers until a later takeover | The takeover voids the wallet's own codes, and a wallet that never connects never arms W3 |
+| | A jump without `Since` | A code signed 4,000 ahead stays open while the old phone pays the same ID and the ledger forgets it |
+| Forgotten IDs | A field in the account's leaf | A statement at 2 million accounts has no room, and a queued order can outlast the check |
+| Latest list | The ledger refuses rows that the latest list paid | It knows no list of formats 2 and 3, and a part of the list would be paid before the question |
+| | A pointer to it in the leaf | 40 B in every statement, for a read that is rare |
+
+## The smaller request and the confirmation
+
+Nothing above depends on the size of a packet or on the form of a proof. The wallet packs rows until `ComputeSize` reaches the
+request's size, and settles transactions of earlier releases with queries, so a part of 399 B never has to fit a request again. It needs
+three things from a confirmation: the transaction's entry with its outcomes, that entry's index (for `After`), and the account's
+sent count and accumulator (for W3). A leaf in a tree of one block's outcomes can hold all three.
