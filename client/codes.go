@@ -120,7 +120,7 @@ func (c *requestCode) describe() (Carried, error) {
 	}
 	transaction := ledger.Transaction(c.Data)
 	contents, err := transaction.Decode()
-	if err != nil || !contents.Packed || len(contents.Outputs) != 1 ||
+	if err != nil || contents.Encoding == ledger.EncodingSalted || len(contents.Outputs) != 1 ||
 		max(contents.Account, contents.Outputs[0].Recipient) >= ledger.MaxAccounts {
 		return Carried{}, fmt.Errorf("%d bytes are not a single payment", len(c.Data))
 	}

@@ -33,7 +33,8 @@ row pays only if its signer has seen every refusal of it. L4 records too: whoeve
 rejection only repeats an earlier one.
 
 **Memory.** The ledger keeps the records of an account's latest 192 to 384 sent entries, and those of its latest two lists. A key
-replacement and the upgrade to format 5 count as forgetting, since IDs are keyed by the account's secret. The ledger remembers a
+replacement and the upgrade to format 5 count as forgetting, since IDs are keyed by the account's secret, although a
+replacement drops no record. The ledger remembers a
 *whole list* while it has the record that began it: a part with `After` = 0 when the ID had no record.
 
 **Admission.** Format 5 admits only its own four first bytes. An earlier transaction that has not executed below the first block of
@@ -41,25 +42,31 @@ format 5 is therefore void, and any proof from such a block that lacks it shows 
 
 ### The wallet
 
-- **W1. IDs.** An order's ID is a keyed hash of its key, or comes from the sale. It is stored with the order.
-- **W2. Limit.** A wallet signs only numbers below its proven `end` + 64. At most 191 other entries can then execute between the
-  proof and that transaction, so the ledger remembers all that the signer did not know.
-- **W3. Stop.** An active wallet that sees a sent entry which it did not sign stops for good, and says that it is replaced.
+- **W1. IDs.** An order's ID is a keyed hash of its key, or comes from the sale. It is stored with the order, and a wallet keeps a
+  digest of every key that it has used. Only the ledger makes a row Cancelled or Rejected, also one that was never signed.
+- **W2. Limit.** A prefix of the sent chain is *accounted* if each entry is the wallet's own or tolerated. A wallet signs only numbers
+  below the `end` of that prefix + 64. At most 191 other entries can then execute between the prefix and that transaction, so the
+  ledger remembers all that the signer did not know.
+- **W3. Stop.** An active wallet that sees a sent entry which it did not sign stops for good, and says that it is replaced. It signs no
+  further transaction, and still reads the outcomes of those that it has signed.
 - **W4. Takeover.** A restored wallet reads one statement, and numbers its transactions from `end` + a random 512 to 4,031. The first
-  of them to execute closes every number that an earlier wallet can have signed, and makes this one active. That can be a purchase, so
-  the wallet can sign a code at once. Until then it tolerates other entries, and if another wallet closes its numbers first, it stops.
+  of them to execute closes the numbers that the old phone can have signed, and makes this wallet active. That can be a purchase, so
+  the wallet can sign a code at once. It tolerates the entries before that one, and stops if another wallet closes its numbers first.
   If nothing else leaves, it sends a cancel. That waits like a payment after an outage, because a transaction at a new device's
-  first connection would identify it.
+  first connection would identify it. Of two wallets that are restored together, either may be the one that stops.
 - **W5. Since.** `UnknownEnd` is the index after the last entry that the wallet did not sign. Each order stores the index from which
-  another wallet may have paid it: the proven count at its entry for a new random key, and for a sale that is newer than the last
-  unknown entry; the count at the user's confirmation that no old ID will be reused; and otherwise 0. A transaction carries that
-  as `Since` unless the wallet is active and it is at least `UnknownEnd`. So the ledger, which knows what it has forgotten,
-  decides. After one such outcome, or when the count implies it, the wallet refuses at once.
+  another wallet may have paid it. That is the accounted count at its entry for a new random key, for a sale that is newer than the last
+  unknown entry, and for any key once the user has confirmed that no old ID will be reused. Otherwise it is 0. A transaction carries
+  that as `Since`, unless it is at least `UnknownEnd` and the wallet is active and has accounted for a proof of format 5. So the ledger,
+  which knows what it has forgotten, decides. The wallet refuses a single payment at once when it knows that outcome.
 - **W6. Latest list.** A list under a new name that pays an account of the latest list is refused until the user says that it is a new
   list, or that it continues that one. A wallet with unknown entries first takes over, and reads back until it has that list or has
-  passed 192 entries without one. A continued list takes the ID and the outcomes that were read.
+  passed 192 entries without one; it then asks in any case. A continued list takes the ID that was read, and `Since` = 0, so the ledger
+  decides about the rows that were not read. A list without that answer is signed only after an accounted proof since the store was
+  opened, so a stale copy stops first.
 - **W7. Partial lists.** A wallet that sends only the unpaid rows of a list, as in a retry or after the upgrade, uses an `After`
-  above 0, so the ledger does not take them for the whole list.
+  above 0, so the ledger does not take them for the whole list. It sends no row that would raise what it knows the list to have paid a
+  recipient above the new file's total for that recipient.
 
 ## Options
 
@@ -83,4 +90,5 @@ format 5 is therefore void, and any proof from such a block that lacks it shows 
 Nothing above depends on the size of a packet or on the form of a proof. The wallet packs rows until `ComputeSize` reaches the
 request's size, and settles transactions of earlier releases with queries, so a part of 399 B never has to fit a request again. It needs
 three things from a confirmation: the transaction's entry with its outcomes, that entry's index (for `After`), and the account's
-sent count and accumulator (for W3). A leaf in a tree of one block's outcomes can hold all three.
+sent count and accumulator (for W3). During a takeover it also needs the accumulator before its first entry. A leaf in a tree of one
+block's outcomes can hold all four.

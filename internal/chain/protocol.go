@@ -19,7 +19,8 @@ const (
 	Format2       Format = 2
 	Format3       Format = 3
 	Format4       Format = 4
-	CurrentFormat        = Format4
+	Format5       Format = 5
+	CurrentFormat        = Format5
 )
 
 // RestartRound is the round in a restart block's header. Validators vote in the rounds above it only with their
@@ -37,6 +38,8 @@ type Protocol struct {
 	Format2Height uint64 `json:"format2_height,omitempty"`
 	// Format3Height is the first height after formats 1 and 2, or 0 if there was none. It is 0 before format 4.
 	Format3Height uint64 `json:"format3_height,omitempty"`
+	// Format4Height is the first height after formats 1 to 3, or 0 if there was none. It is 0 before format 5.
+	Format4Height uint64 `json:"format4_height,omitempty"`
 	// RestartHeight is the height of the latest restart block, or 0.
 	RestartHeight uint64 `json:"restart_height,omitempty"`
 	// ChangeHeight is the height of the block that produced the roster, which binds a Transition to that block. It is
@@ -50,17 +53,21 @@ type Protocol struct {
 	RolesEpoch uint32 `json:"roles_epoch,omitempty"`
 }
 
+// GetFirstHeight returns the first height with at least format, which is from Format2 to p.Format.
+func (p *Protocol) GetFirstHeight(format Format) uint64 {
+	if format == p.Format {
+		return p.FormatHeight
+	}
+	return [...]uint64{Format2: p.Format2Height, Format3: p.Format3Height, Format4: p.Format4Height}[format]
+}
+
 // GetFormat returns the format of the block at height, which this roster or an earlier one signs.
 func (p *Protocol) GetFormat(height uint64) Format {
-	switch {
-	case height >= p.FormatHeight:
-		return p.Format
-	case p.Format > Format3 && height >= p.Format3Height:
-		return Format3
-	case p.Format > Format2 && height >= p.Format2Height:
-		return Format2
+	format := p.Format
+	for format > Format1 && height < p.GetFirstHeight(format) {
+		format--
 	}
-	return Format1
+	return format
 }
 
 func appendProtocol(buffer []byte, p *Protocol) []byte {
@@ -72,6 +79,9 @@ func appendProtocol(buffer []byte, p *Protocol) []byte {
 	}
 	if p.Format > Format3 {
 		buffer = binary.AppendUvarint(buffer, p.Format3Height)
+	}
+	if p.Format > Format4 {
+		buffer = binary.AppendUvarint(buffer, p.Format4Height)
 	}
 	return buffer
 }
@@ -86,6 +96,9 @@ func readProtocol(reader *wire.Reader) Protocol {
 	}
 	if p.Format > Format3 {
 		p.Format3Height = reader.Uvarint()
+	}
+	if p.Format > Format4 {
+		p.Format4Height = reader.Uvarint()
 	}
 	if p.Format < Format2 || p.Format > CurrentFormat || p.Parameters == nil {
 		reader.Fail("roster has format %d, expected 2 to %d with parameters", p.Format, CurrentFormat)
@@ -116,7 +129,7 @@ func readSetting[T Parameters | Roles](reader *wire.Reader) *T {
 
 // upgradeFormat makes format apply from height on. A format that it skips starts and ends there.
 func (p *Protocol) upgradeFormat(format Format, height uint64) {
-	firstHeights := [...]*uint64{Format2: &p.Format2Height, Format3: &p.Format3Height}
+	firstHeights := [...]*uint64{Format2: &p.Format2Height, Format3: &p.Format3Height, Format4: &p.Format4Height}
 	for earlier := max(p.Format, Format2); earlier < format; earlier++ {
 		if *firstHeights[earlier] = height; earlier == p.Format {
 			*firstHeights[earlier] = p.FormatHeight

@@ -4,7 +4,6 @@ import (
 	"crypto/ed25519"
 	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/crypto/curve"
@@ -21,6 +20,8 @@ const (
 	orderSectionTag = 0xa1
 	// identifiedSectionTag starts one with those of tagIdentifiedSingle. Their OrderTag and OrderID are stored verbatim.
 	identifiedSectionTag = 0xa2
+	// currentSectionTag starts one with those of tagSingleOrder. Their OrderID is stored verbatim.
+	currentSectionTag = 0xa3
 
 	commitmentSize = ed25519.SignatureSize / 2
 )
@@ -44,6 +45,8 @@ type Section struct {
 // getColumnarForm returns the first byte and the verbatim size of the transactions in the columns of a section.
 func getColumnarForm(firstByte byte) (columnarTag byte, verbatimSize int) {
 	switch firstByte {
+	case currentSectionTag:
+		return tagSingleOrder, len(OrderID{})
 	case orderSectionTag:
 		return tagOrderSingle, len(OrderTag{})
 	case identifiedSectionTag:
@@ -53,15 +56,14 @@ func getColumnarForm(firstByte byte) (columnarTag byte, verbatimSize int) {
 }
 
 // splitColumns returns the values of a single payment's columns, or else only the size of unsigned.
-func splitColumns(unsigned []byte, previousAccount uint64, firstByte byte) (values [columnCount]uint64) {
-	columnarTag, verbatimSize := getColumnarForm(firstByte)
+func splitColumns(unsigned []byte, previousAccount uint64) (values [columnCount]uint64) {
 	reader := wire.NewReader(unsigned)
-	isColumnar := reader.Uint8() == columnarTag
+	isColumnar := reader.Uint8() == tagSingleOrder
 	for column := columnAccount; isColumnar && column < columnCount; column++ {
 		values[column] = reader.Uvarint()
 		isColumnar = values[column] < 1<<codec.GolombBits
 	}
-	if !isColumnar || reader.Err() != nil || reader.Len() != verbatimSize || values[columnAccount] < previousAccount {
+	if !isColumnar || reader.Err() != nil || reader.Len() != len(OrderID{}) || values[columnAccount] < previousAccount {
 		return [columnCount]uint64{columnSize: uint64(len(unsigned))}
 	}
 	values[columnAccount] -= previousAccount
@@ -74,26 +76,19 @@ func AppendSection(buffer []byte, transactions []Transaction) []byte {
 	var columns [columnCount][]uint64
 	var verbatim []byte
 	var account uint64
-	firstByte := byte(sectionTag)
-	if slices.ContainsFunc(transactions, func(transaction Transaction) bool { return transaction[0] == tagIdentifiedSingle }) {
-		firstByte = identifiedSectionTag
-	} else if slices.ContainsFunc(transactions, Transaction.HasParts) {
-		firstByte = orderSectionTag
-	}
-	_, tagSize := getColumnarForm(firstByte)
 	for _, transaction := range transactions {
 		unsigned, _ := transaction.SplitSignatures()
-		values := splitColumns(unsigned, account, firstByte)
+		values := splitColumns(unsigned, account)
 		if account += values[columnAccount]; values[columnSize] > 0 {
 			columns[columnSize], verbatim = append(columns[columnSize], values[columnSize]), append(verbatim, unsigned...)
 			continue
 		}
-		verbatim = append(verbatim, unsigned[len(unsigned)-tagSize:]...)
+		verbatim = append(verbatim, unsigned[len(unsigned)-len(OrderID{}):]...)
 		for column, value := range values {
 			columns[column] = append(columns[column], value)
 		}
 	}
-	buffer = binary.AppendUvarint(append(buffer, firstByte), uint64(len(transactions)))
+	buffer = binary.AppendUvarint(append(buffer, currentSectionTag), uint64(len(transactions)))
 	var orders [columnCount]uint8
 	for column := range orders {
 		orders[column] = codec.FindGolombOrder(columns[column])
@@ -177,7 +172,7 @@ func (p *BodyParser) VisitBody(body []byte, visit func(Transaction, *UnsignedTra
 	p.expanded = p.expanded[:0]
 	var contents UnsignedTransaction
 	for offset, count := 0, 0; offset < len(body); {
-		if body[offset] >= sectionTag && body[offset] <= identifiedSectionTag {
+		if body[offset] >= sectionTag && body[offset] <= currentSectionTag {
 			section, size, err := p.visitSection(body[offset:], &contents, visit)
 			if err != nil {
 				return nil, fmt.Errorf("ledger: section at offset %d: %w", offset, err)

@@ -2,7 +2,7 @@ package ledger
 
 import (
 	"encoding/binary"
-	"slices"
+	"errors"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/ledger/codec"
@@ -15,61 +15,69 @@ const (
 	// KindPayout pays Outputs under Payout. Each row must equal an approved row,
 	// and Account must be one of the payout's payers.
 	KindPayout Kind = 2
-	// KindCancel only uses up Sequence. Within one block it takes precedence over a payment without Parts.
+	// KindCancel only uses up Sequence. Within one block it takes precedence over a payment.
 	KindCancel Kind = 3
 )
 
-// The first bytes of the account kinds when UnsignedTransaction.Packed is set. Of two transactions with one sequence
-// number the greater has precedence, so each cancellation follows what it cancels.
+// Encoding is the byte layout of an account kind.
+type Encoding uint8
+
+// Encodings. Format 5 admits only the first.
 const (
-	tagSingle = 4 + iota
-	tagList
-	tagPayout
-	tagCancel
-	// These have UnsignedTransaction.Parts.
-	tagOrderSingle
-	tagOrderList
-	tagOrderPayout
-	// tagListStart is tagOrderList with CheckListStart and UnsignedTransaction.KnownCount.
-	tagListStart
-	// The others need format 4. These two are tagOrderSingle and tagOrderList with an OrderID.
-	tagIdentifiedSingle
-	tagIdentifiedList
-	// These are tagListStart with another Check.
-	tagCheckTags
-	tagCheckRecipients
+	EncodingCurrent Encoding = iota
+	// EncodingSalted is that of format 1.
+	EncodingSalted
+	// EncodingPacked is that of formats 2 to 4.
+	EncodingPacked
+)
+
+// The first bytes in EncodingCurrent. Of two transactions with one sequence number the greater has precedence, so each
+// cancellation follows what it cancels.
+const (
+	// tagSingleOrder is tagPayment with one row, whose OrderPart has only an ID.
+	tagSingleOrder = 0x80 + iota
+	tagPayment
+	tagPayoutRows
+	tagCancelSequence
 )
 
 var accountKindNames = [256]string{KindPayment: "payment", KindPayout: "payout", KindCancel: "cancel"}
 
-var packedKinds = [256]Kind{
-	tagSingle: KindPayment, tagList: KindPayment, tagPayout: KindPayout, tagCancel: KindCancel,
-	tagOrderSingle: KindPayment, tagOrderList: KindPayment, tagOrderPayout: KindPayout,
-	tagListStart: KindPayment, tagIdentifiedSingle: KindPayment, tagIdentifiedList: KindPayment,
-	tagCheckTags: KindPayment, tagCheckRecipients: KindPayment,
+type accountForm struct {
+	kind     Kind
+	encoding Encoding
 }
 
-var checksByTag = [256]Check{tagListStart: CheckListStart, tagCheckTags: CheckTags, tagCheckRecipients: CheckRecipients}
-
-var tagsByCheck = [256]byte{CheckListStart: tagListStart, CheckTags: tagCheckTags, CheckRecipients: tagCheckRecipients}
-
-// IsPacked reports whether t has an encoding of format 2 or later.
-func (t Transaction) IsPacked() bool { return len(t) > 0 && packedKinds[t[0]] != 0 }
-
-// HasParts reports whether t is an account transaction of format 3.
-func (t Transaction) HasParts() bool { return t.IsPacked() && t[0] >= tagOrderSingle }
-
-// IsListStart reports whether t has CheckListStart.
-func (t Transaction) IsListStart() bool { return len(t) > 0 && t[0] == tagListStart }
-
-// NeedsFormat4 reports whether the payment has an OrderID, CheckTags or CheckRecipients.
-func (t Transaction) NeedsFormat4() bool {
-	if t.IsListStart() {
-		contents, _ := t.Decode() // An invalid transaction needs no format.
-		return slices.ContainsFunc(contents.Parts, Part.HasID)
+// accountForms is indexed by a transaction's first byte.
+var accountForms = func() (forms [256]accountForm) {
+	for kind := KindPayment; kind <= KindCancel; kind++ {
+		forms[kind] = accountForm{kind, EncodingSalted}
 	}
-	return t.IsPacked() && t[0] >= tagIdentifiedSingle
+	for tag := tagSingle; tag <= tagCheckRecipients; tag++ {
+		forms[tag] = accountForm{KindPayment, EncodingPacked}
+	}
+	forms[tagPayout].kind, forms[tagOrderPayout].kind, forms[tagCancel].kind = KindPayout, KindPayout, KindCancel
+	forms[tagSingleOrder].kind, forms[tagPayment].kind = KindPayment, KindPayment
+	forms[tagPayoutRows].kind, forms[tagCancelSequence].kind = KindPayout, KindCancel
+	return forms
+}()
+
+// getEncoding returns EncodingSalted unless t is an account transaction.
+func (t Transaction) getEncoding() Encoding {
+	if len(t) == 0 || accountForms[t[0]].kind == 0 {
+		return EncodingSalted
+	}
+	return accountForms[t[0]].encoding
 }
+
+// IsCurrent reports whether t is an account transaction that format 5 admits.
+func (t Transaction) IsCurrent() bool { return t.getEncoding() == EncodingCurrent }
+
+// IsPacked reports whether t is an account transaction of format 2 or later.
+func (t Transaction) IsPacked() bool { return t.getEncoding() != EncodingSalted }
+
+// IsSingleOrder reports whether t pays one row of own money, and its OrderPart has only an ID.
+func (t Transaction) IsSingleOrder() bool { return len(t) > 0 && t[0] == tagSingleOrder }
 
 func (c *UnsignedTransaction) countAccountRows() int {
 	if c.Kind == KindCancel {
@@ -78,82 +86,66 @@ func (c *UnsignedTransaction) countAccountRows() int {
 	return len(c.Outputs)
 }
 
+func (c *UnsignedTransaction) validateAccount() error {
+	if c.Encoding == EncodingCurrent && (len(c.Parts) > 0 || c.Check != CheckNone) {
+		return errors.New("EncodingCurrent has neither Parts nor Check")
+	}
+	if c.Encoding != EncodingCurrent && (len(c.Orders) > 0 || c.HasSince) {
+		return errors.New("only EncodingCurrent has Orders and Since")
+	}
+	if c.Encoding == EncodingCurrent {
+		return c.validateOrders()
+	}
+	return c.validateParts()
+}
+
 func (c *UnsignedTransaction) getAccountTag() byte {
 	switch {
-	case !c.Packed:
-		return byte(c.Kind)
 	case c.Kind == KindCancel:
-		return tagCancel
-	case c.Check != CheckNone:
-		return tagsByCheck[c.Check]
-	case c.isTaggedSingle() && c.Parts[0].HasID():
-		return tagIdentifiedSingle
-	case c.isTaggedSingle():
-		return tagOrderSingle
-	case len(c.Parts) > 0 && c.Kind == KindPayout:
-		return tagOrderPayout
-	case slices.ContainsFunc(c.Parts, Part.HasID):
-		return tagIdentifiedList
-	case len(c.Parts) > 0:
-		return tagOrderList
+		return tagCancelSequence
 	case c.Kind == KindPayout:
-		return tagPayout
-	case len(c.Outputs) == 1:
-		return tagSingle
+		return tagPayoutRows
+	case len(c.Outputs) == 1 && len(c.Orders) == 1 && c.Orders[0].getFlags() == 0 && !c.HasSince:
+		return tagSingleOrder
 	}
-	return tagList
+	return tagPayment
 }
 
 // appendAccountFields appends the whole unsigned transaction.
 func (c *UnsignedTransaction) appendAccountFields(buffer []byte) []byte {
+	if c.Encoding != EncodingCurrent {
+		return c.appendFieldsV4(buffer)
+	}
 	tag := c.getAccountTag()
-	if buffer = append(buffer, tag); !c.Packed {
-		buffer = append(buffer, c.Salt[:]...)
-	}
-	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(c.Account)), c.Sequence)
-	if c.Kind == KindPayout {
-		buffer = append(buffer, c.Payout[:]...)
-	} else if c.Check != CheckNone {
-		buffer = append(buffer, c.KnownCount)
-	}
-	switch {
-	case c.Kind == KindCancel:
+	buffer = binary.AppendUvarint(binary.AppendUvarint(append(buffer, tag), uint64(c.Account)), c.Sequence)
+	switch tag {
+	case tagCancelSequence:
 		return buffer
-	case !c.Packed:
-		return c.appendOutputs(buffer)
-	case tag == tagSingle:
-		return c.Outputs[0].appendTo(buffer)
-	case tag == tagOrderSingle || tag == tagIdentifiedSingle:
-		return c.Parts[0].appendTags(c.Outputs[0].appendTo(buffer))
+	case tagSingleOrder:
+		return append(c.Outputs[0].appendTo(buffer), c.Orders[0].ID[:]...)
+	case tagPayoutRows:
+		buffer = c.Payout.Append(buffer)
 	}
-	return c.appendParts(appendPackedRows(buffer, c.Outputs))
+	return c.appendOrders(appendPackedRows(buffer, c.Outputs))
 }
 
 // readAccountFields reads what follows tag, the first byte.
 func (c *UnsignedTransaction) readAccountFields(reader *wire.Reader, tag byte) {
-	if !c.Packed {
-		reader.Fill(c.Salt[:])
+	if c.Encoding != EncodingCurrent {
+		c.readFieldsV4(reader, tag)
+		return
 	}
 	c.Account, c.Sequence = codec.ReadAccountNumber(reader), reader.Uvarint()
-	if c.Kind == KindPayout {
-		reader.Fill(c.Payout[:])
-	} else if c.Check = checksByTag[tag]; c.Check != CheckNone {
-		c.KnownCount = reader.Uint8()
-	}
-	switch {
-	case c.Kind == KindCancel:
-	case !c.Packed:
-		c.readOutputs(reader)
-	case tag == tagSingle:
-		c.Outputs = append(c.Outputs, readOutput(reader))
-	case tag == tagOrderSingle || tag == tagIdentifiedSingle:
-		c.Outputs, c.Parts = append(c.Outputs, readOutput(reader)), append(c.Parts, Part{RowCount: 1})
-		c.Parts[0].readTags(reader, tag == tagIdentifiedSingle)
-	case tag > tagOrderSingle:
+	switch tag {
+	case tagSingleOrder:
+		c.Outputs, c.Orders = append(c.Outputs, readOutput(reader)), append(c.Orders, OrderPart{RowCount: 1})
+		reader.Fill(c.Orders[0].ID[:])
+	case tagPayoutRows:
+		c.Payout = ReadPayoutID(reader)
+		fallthrough
+	case tagPayment:
 		c.Outputs = readPackedRows(reader, c.Outputs)
-		c.readParts(reader)
-	default:
-		c.Outputs = readPackedRows(reader, c.Outputs)
+		c.readOrders(reader)
 	}
 	if tag != c.getAccountTag() {
 		reader.Fail("payment has the first byte %d, expected %d", tag, c.getAccountTag())

@@ -203,7 +203,7 @@ func readIDPreimage(reader *wire.Reader) Transaction {
 	var signature [64]byte
 	if contents.ReadFrom(reader); contents.Kind.GetClass() != ClassAccount {
 		reader.Fail("%v is not an account kind", contents.Kind)
-	} else if contents.Packed {
+	} else if contents.Encoding != EncodingSalted {
 		reader.Fill(signature[:32])
 	}
 	return append(contents.AppendTo(nil), signature[:]...)

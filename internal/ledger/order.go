@@ -1,171 +1,215 @@
 package ledger
 
 import (
-	"crypto/sha256"
+	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 )
 
-// From format 3 on, a transaction divides its rows into parts, and tags each with the order that it belongs to. The
-// ledger records the result of each part, and answers a repeat with that result. Copies of a wallet derive equal
-// tags, so they need not know of each other. journal/order-tags.md has the design.
-//
-// Invariant: of two equal parts whose sequence numbers differ by at most OrderSpan, only the first to execute has an
-// effect. Its record lasts until SequenceWindow.End has grown by OrderGeneration, which closes the other's number.
+// A transaction divides its rows into parts, each with the ID of its order. The ledger remembers which rows of an ID
+// are paid and which were refused, so copies of a wallet need not know of each other.
+// journal/one-active-wallet.md has the design.
 
 const (
-	// OrderSpan is the greatest distance of sequence numbers over which the ledger always recognises a part.
-	OrderSpan = 2 * WindowSize
-	// OrderGeneration divides the sequence numbers. An account keeps the records of the latest two generations.
-	OrderGeneration = OrderSpan + WindowSize
+	// RememberedCount is the least number of an account's latest sent entries whose order IDs the ledger remembers.
+	// Fewer than that can execute between a proof and a transaction that is less than WindowSize above its end.
+	RememberedCount = 3 * WindowSize
 	// MaxTaggedRows bounds the rows of a transaction with parts, so that any summary of its outcomes fits an answer.
 	MaxTaggedRows = 120
 	// MaxParts bounds an account's records, together with MaxTaggedRows.
 	MaxParts = 48
 )
 
-// OrderTag is a keyed hash of an idempotency key.
-type OrderTag [3]byte
-
-// OrderID identifies an order of one row within its account, whatever the row, from format 4 on. Zero means none.
+// OrderID identifies a payment or a list within its account. Zero means none.
 type OrderID [7]byte
 
-// Check selects what the ledger compares a payment with: the rows that the account has paid in the sent entries after
-// UnsignedTransaction.KnownCount. A match gives every row OutcomeStaleCheck.
-type Check uint8
-
-// Checks. Each includes the previous one.
-const (
-	CheckNone Check = iota
-	// CheckTags matches a row that was paid under the tag of a new part.
-	CheckTags
-	// CheckRecipients also matches a row with a recipient of a new part, unless both signers knew the latest list start.
-	CheckRecipients
-	// CheckListStart also matches the start of another list, and starts one.
-	CheckListStart
-)
-
-// The row counts that encode a part of one row with an OrderID.
-const (
-	identifiedRowCount = 126 + iota
-	forcedRowCount
-)
-
-// Part is a run of consecutive rows that belong to one order.
-type Part struct {
-	Tag      OrderTag
-	RowCount int
-	// IsCancelled records the rows as cancelled, and does not pay them.
-	IsCancelled bool
-	// ID may be set in a KindPayment if RowCount is 1. Tag then relates the part only to parts without an ID.
+// OrderPart is a run of consecutive rows that belong to one order.
+type OrderPart struct {
 	ID OrderID
-	// IsForced pays a part with an ID although the account has paid another row under that ID.
-	IsForced bool
+	// RowCount is 1 unless IsList is set.
+	RowCount int
+	// IsList identifies each row by ID, its recipient and its interval. Otherwise ID alone identifies the row.
+	IsList bool
+	// IsCancelled refuses the rows that are not paid yet.
+	IsCancelled bool
+	// After is the number of sent entries whose refusals of these rows the signer overrides. It is 0 in a first attempt.
+	After uint64
+	// Offsets is nil, or holds the result of ComputeOffsets for each row of a list.
+	Offsets []uint64
 }
 
-// HasID reports whether the part has an OrderID.
-func (p Part) HasID() bool { return p.ID != OrderID{} }
-
-// Fingerprint identifies a part within its account. Its low 8 bits are zero.
-type Fingerprint uint64
-
-// ComputeFingerprint returns the fingerprint of the part with tag and rows. payout is zero in a KindPayment.
-func ComputeFingerprint(tag OrderTag, payout PayoutID, rows []Output) Fingerprint {
-	buffer := append(append(make([]byte, 0, 64), tag[:]...), payout[:]...)
-	for _, row := range rows {
-		buffer = row.appendTo(buffer)
+// ComputeOffsets returns the start of each row's interval, which is as long as its amount. The rows of one recipient,
+// sorted by amount, adjoin from 0 on, so the set of intervals does not depend on the order of rows.
+func ComputeOffsets(rows []Output) []uint64 {
+	indexes, offsets := make([]int, len(rows)), make([]uint64, len(rows))
+	for index := range indexes {
+		indexes[index] = index
 	}
-	digest := sha256.Sum256(buffer)
-	return Fingerprint(binary.BigEndian.Uint64(digest[:]) &^ 0xff)
+	slices.SortStableFunc(indexes, func(a, b int) int {
+		return cmp.Or(cmp.Compare(rows[a].Recipient, rows[b].Recipient), cmp.Compare(rows[a].Amount, rows[b].Amount))
+	})
+	for position := 1; position < len(indexes); position++ {
+		if previous, index := indexes[position-1], indexes[position]; rows[previous].Recipient == rows[index].Recipient {
+			// No account holds more than MaxAmount, so rows beyond it may share an interval.
+			offsets[index] = min(offsets[previous]+rows[previous].Amount, MaxAmount)
+		}
+	}
+	return offsets
 }
 
-func (c *UnsignedTransaction) isTaggedSingle() bool {
-	return c.Kind == KindPayment && len(c.Outputs) == 1 && len(c.Parts) == 1 && !c.Parts[0].IsCancelled && !c.Parts[0].IsForced
+// GetOffset returns the offset of the part's row at index.
+func (p *OrderPart) GetOffset(index int) uint64 {
+	if p.Offsets == nil {
+		return 0
+	}
+	return p.Offsets[index]
 }
 
-// findOrderID returns the ID of the part that starts at rowIndex, or zero.
+// The flags of an encoded OrderPart. partIsCancelled is the highest, which gives a cancellation precedence in a block.
+const (
+	partIsList = 1 << iota
+	partHasAfter
+	partHasOffsets
+	partIsCancelled
+)
+
+// ordersHaveSince is added to the encoded number of parts.
+const ordersHaveSince = 0x80
+
+func (p *OrderPart) countOffsets() (count int) {
+	for _, offset := range p.Offsets {
+		if offset != 0 {
+			count++
+		}
+	}
+	return count
+}
+
+func (p *OrderPart) getFlags() byte {
+	flags := setFlag(setFlag(0, partIsList, p.IsList), partHasAfter, p.After > 0)
+	return setFlag(setFlag(flags, partHasOffsets, p.countOffsets() > 0), partIsCancelled, p.IsCancelled)
+}
+
+func (p *OrderPart) appendTo(buffer []byte) []byte {
+	flags := p.getFlags()
+	if buffer = append(append(buffer, flags), p.ID[:]...); p.IsList {
+		buffer = append(buffer, byte(p.RowCount))
+	}
+	if p.After > 0 {
+		buffer = binary.AppendUvarint(buffer, p.After)
+	}
+	if flags&partHasOffsets == 0 {
+		return buffer
+	}
+	// A bitmap marks the rows whose offset is not 0.
+	bitmapStart := len(buffer)
+	buffer = append(buffer, make([]byte, (len(p.Offsets)+7)/8)...)
+	for index, offset := range p.Offsets {
+		if offset != 0 {
+			buffer[bitmapStart+index/8] |= 1 << (index % 8)
+			buffer = binary.AppendUvarint(buffer, offset)
+		}
+	}
+	return buffer
+}
+
+// readOrderPart accepts only what appendTo writes.
+func readOrderPart(reader *wire.Reader) OrderPart {
+	flags := reader.Uint8()
+	part := OrderPart{RowCount: 1, IsList: flags&partIsList != 0, IsCancelled: flags&partIsCancelled != 0}
+	if reader.Fill(part.ID[:]); part.IsList {
+		part.RowCount = int(reader.Uint8())
+	}
+	if flags&partHasAfter != 0 {
+		part.After = reader.Uvarint()
+	}
+	if flags&partHasOffsets != 0 {
+		part.Offsets = make([]uint64, part.RowCount)
+		bitmap := reader.Bytes((part.RowCount + 7) / 8)
+		for index := range 8 * len(bitmap) {
+			if bitmap[index/8]>>(index%8)&1 == 0 {
+				continue
+			}
+			if offset := reader.Uvarint(); offset == 0 || index >= part.RowCount {
+				reader.Fail("part of %d rows has the offset %d at row index %d", part.RowCount, offset, index)
+			} else {
+				part.Offsets[index] = offset
+			}
+		}
+	}
+	if flags != part.getFlags() {
+		reader.Fail("part has the flags %#x, expected %#x", flags, part.getFlags())
+	}
+	return part
+}
+
+func (c *UnsignedTransaction) appendOrders(buffer []byte) []byte {
+	if buffer = append(buffer, setFlag(byte(len(c.Orders)), ordersHaveSince, c.HasSince)); c.HasSince {
+		buffer = binary.AppendUvarint(buffer, c.Since)
+	}
+	for index := range c.Orders {
+		buffer = c.Orders[index].appendTo(buffer)
+	}
+	return buffer
+}
+
+func (c *UnsignedTransaction) readOrders(reader *wire.Reader) {
+	count := reader.Uint8()
+	if c.HasSince = count&ordersHaveSince != 0; c.HasSince {
+		c.Since = reader.Uvarint()
+	}
+	for range count &^ ordersHaveSince {
+		c.Orders = append(c.Orders, readOrderPart(reader))
+	}
+}
+
+func (c *UnsignedTransaction) validateOrders() error {
+	if len(c.Orders) == 0 {
+		if c.HasSince {
+			return errors.New("HasSince is set without Orders")
+		}
+		return nil
+	}
+	rowCount := 0
+	for index := range c.Orders {
+		if err := c.Orders[index].validate(); err != nil {
+			return fmt.Errorf("part index %d %w", index, err)
+		}
+		rowCount += c.Orders[index].RowCount
+	}
+	if c.Kind == KindCancel || rowCount != len(c.Outputs) {
+		return fmt.Errorf("parts cover %d rows, expected all %d of a payment or payout", rowCount, len(c.Outputs))
+	}
+	if rowCount > MaxTaggedRows || len(c.Orders) > MaxParts {
+		return fmt.Errorf("%d parts have %d rows, the limits are %d and %d", len(c.Orders), rowCount, MaxParts, MaxTaggedRows)
+	}
+	return nil
+}
+
+func (p *OrderPart) validate() error {
+	switch {
+	case p.ID == OrderID{}:
+		return errors.New("has the ID zero")
+	case p.RowCount < 1 || !p.IsList && (p.RowCount > 1 || p.countOffsets() > 0):
+		return fmt.Errorf("has %d rows, expected at least 1, and only 1 without an offset unless IsList is set", p.RowCount)
+	case p.Offsets != nil && (len(p.Offsets) != p.RowCount || slices.Max(p.Offsets) > MaxAmount):
+		return fmt.Errorf("has %d offsets, expected %d of at most %d", len(p.Offsets), p.RowCount, uint64(MaxAmount))
+	}
+	return nil
+}
+
+// findOrderID returns the ID of the row at rowIndex if it is a single payment of own money, or zero.
 func (c *UnsignedTransaction) findOrderID(rowIndex int) OrderID {
-	for _, part := range c.Parts {
-		if rowIndex == 0 {
+	for index := range c.Orders {
+		part := &c.Orders[index]
+		if rowIndex == 0 && !part.IsList && c.Kind == KindPayment {
 			return part.ID
 		}
 		rowIndex -= part.RowCount
 	}
-	return OrderID{}
-}
-
-// appendTags appends Tag and any ID.
-func (p Part) appendTags(buffer []byte) []byte {
-	if buffer = append(buffer, p.Tag[:]...); p.HasID() {
-		return append(buffer, p.ID[:]...)
-	}
-	return buffer
-}
-
-func (p *Part) readTags(reader *wire.Reader, hasID bool) {
-	if reader.Fill(p.Tag[:]); !hasID {
-		return
-	}
-	if reader.Fill(p.ID[:]); !p.HasID() {
-		reader.Fail("order ID is zero")
-	}
-}
-
-// appendParts needs no count, because the parts cover the rows. A cancelled part has the greater bytes, which gives
-// it precedence within a block.
-func (c *UnsignedTransaction) appendParts(buffer []byte) []byte {
-	for _, part := range c.Parts {
-		rowCount := byte(part.RowCount)
-		if part.IsForced {
-			rowCount = forcedRowCount
-		} else if part.HasID() {
-			rowCount = identifiedRowCount
-		}
-		buffer = part.appendTags(append(buffer, setFlag(rowCount<<1, 1, part.IsCancelled)))
-	}
-	return buffer
-}
-
-func (c *UnsignedTransaction) readParts(reader *wire.Reader) {
-	for rowCount := 0; rowCount < len(c.Outputs) && len(c.Parts) < MaxParts && reader.Err() == nil; {
-		flags := reader.Uint8()
-		part := Part{RowCount: int(flags >> 1), IsCancelled: flags&1 == 1}
-		hasID := part.RowCount >= identifiedRowCount
-		if hasID {
-			part.RowCount, part.IsForced = 1, part.RowCount == forcedRowCount
-		}
-		part.readTags(reader, hasID)
-		c.Parts = append(c.Parts, part)
-		rowCount += part.RowCount
-	}
-}
-
-func (c *UnsignedTransaction) validateParts() error {
-	if c.Check > CheckListStart || c.Check != CheckNone && (c.Kind != KindPayment || len(c.Parts) == 0) {
-		return fmt.Errorf("a %v with %d parts has Check %d, expected a defined one on a payment with parts", c.Kind, len(c.Parts), c.Check)
-	}
-	if len(c.Parts) == 0 {
-		return nil
-	}
-	rowCount := 0
-	for index, part := range c.Parts {
-		if part.RowCount < 1 {
-			return fmt.Errorf("part index %d has no rows", index)
-		}
-		if part.HasID() && (part.RowCount != 1 || c.Kind != KindPayment) || part.IsForced && !part.HasID() {
-			return fmt.Errorf("part index %d has an ID or IsForced, expected one row of a payment with an ID", index)
-		}
-		rowCount += part.RowCount
-	}
-	if !c.Packed || c.Kind == KindCancel || rowCount != len(c.Outputs) {
-		return fmt.Errorf("parts cover %d rows, expected all %d of a packed payment or payout",
-			rowCount, len(c.Outputs))
-	}
-	if rowCount > MaxTaggedRows || len(c.Parts) > MaxParts {
-		return fmt.Errorf("%d parts have %d rows, the limits are %d and %d",
-			len(c.Parts), rowCount, MaxParts, MaxTaggedRows)
-	}
-	return nil
+	return c.findOrderIDV4(rowIndex)
 }

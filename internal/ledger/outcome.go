@@ -52,7 +52,7 @@ const (
 	OutcomeMayRepeat
 )
 
-// Outcomes of a Part. No row with one of them moves money.
+// Outcomes of an OrderPart or a Part. No row with one of them moves money.
 const (
 	// OutcomeCancelled means that this transaction or an earlier one cancelled the part.
 	OutcomeCancelled Outcome = 40 + iota
@@ -60,11 +60,13 @@ const (
 	OutcomePaidBefore
 	// OutcomeRejectedBefore means that an earlier transaction had this row of the part rejected.
 	OutcomeRejectedBefore
-	// OutcomeStaleCheck refuses every row of a transaction that fails its Check, or that lacks the OrderID under which
-	// one of its parts has executed. It leaves no record, so the parts can be signed again.
+	// OutcomeStaleCheck, in formats 3 and 4, refuses every row of a transaction that fails its Check, or that lacks the
+	// OrderID under which one of its parts has executed. It leaves no record.
 	OutcomeStaleCheck
-	// OutcomeOrderConflict refuses a part with an OrderID whose order has paid another row. It leaves no record.
+	// OutcomeOrderConflict refuses a row whose order has paid another amount or recipient. It leaves no record.
 	OutcomeOrderConflict
+	// OutcomeForgotten refuses a row because of UnsignedTransaction.Since. It leaves no record.
+	OutcomeForgotten
 )
 
 var outcomeReasons = [...]string{
@@ -74,6 +76,7 @@ var outcomeReasons = [...]string{
 	OutcomeRejectedBefore:    "this order was already rejected",
 	OutcomeStaleCheck:        "the account made a conflicting payment that the signer did not know",
 	OutcomeOrderConflict:     "this order was already paid with another amount or recipient",
+	OutcomeForgotten:         "the ledger may have forgotten whether another wallet of this account paid this order",
 	OutcomeInsufficientFunds: "insufficient funds",
 	OutcomeUnknownAccount:    "unknown account",
 	OutcomeRecipientFrozen:   "recipient's account is frozen",
@@ -109,7 +112,7 @@ var outcomeReasons = [...]string{
 }
 
 // IsFirstExecution reports whether the row's own transaction paid or rejected it.
-func (o Outcome) IsFirstExecution() bool { return o < OutcomeCancelled || o > OutcomeOrderConflict }
+func (o Outcome) IsFirstExecution() bool { return o < OutcomeCancelled || o > OutcomeForgotten }
 
 // String returns the reason in English.
 func (o Outcome) String() string {

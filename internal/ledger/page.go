@@ -28,7 +28,7 @@ type ReceivedEntry struct {
 	Sequence uint64 // of the sender's transaction
 	Amount   uint64
 	IsPayout bool // from format 3 on; encoded by adding MaxAccounts to Sender
-	// OrderID is that of the row's Part. One that is not zero is encoded, and adds 2 * MaxAccounts to Sender.
+	// OrderID is that of a single payment. One that is not zero is encoded, and adds 2 * MaxAccounts to Sender.
 	OrderID OrderID
 }
 

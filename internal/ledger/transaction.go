@@ -93,19 +93,25 @@ type Output struct {
 // use are not encoded.
 type UnsignedTransaction struct {
 	Kind Kind
-	// Packed selects the encoding of format 2 for an account kind. It has no Salt, and its ID covers the signature's R.
-	Packed   bool
+	// Encoding is that of an account kind. Only EncodingSalted has a Salt, and the ID of any other covers the signature's R.
+	Encoding Encoding
 	Account  uint32
 	Sequence uint64  // from 0
 	Salt     [8]byte // random, so that two equal payments have different IDs
 	Payout   PayoutID
 	Outputs  []Output
-	Parts    []Part // cover Outputs, or are empty
+	Orders   []OrderPart // cover Outputs, or are empty
 	Payers   []uint32
 	Keys     [][32]byte
 
-	// Check may be set on a payment with Parts. KnownCount is then the number of sent entries that the signer knows,
-	// modulo 256.
+	// HasSince gives OutcomeForgotten to the rows of Orders, unless the ledger remembers every order ID from the sent
+	// entry with index Since on.
+	HasSince bool
+	Since    uint64
+
+	// Parts, Check and KnownCount exist only in EncodingPacked. Parts cover Outputs, or are empty. Check may be set on a
+	// payment with Parts. KnownCount is then the number of sent entries that the signer knows, modulo 256.
+	Parts      []Part
 	Check      Check
 	KnownCount uint8
 
@@ -145,7 +151,7 @@ func (c *UnsignedTransaction) validate() error {
 	if c.Kind.GetClass() == ClassOffice {
 		return c.validateOffice()
 	}
-	return c.validateParts()
+	return c.validateAccount()
 }
 
 // AppendTo is Encode without validation.
@@ -163,9 +169,9 @@ func (c *UnsignedTransaction) AppendTo(buffer []byte) []byte {
 // a switch because an interface call would move every transaction's reader to the heap.
 func (c *UnsignedTransaction) ReadFrom(reader *wire.Reader) {
 	tag := reader.Uint8()
-	*c = UnsignedTransaction{Kind: Kind(tag), Outputs: c.Outputs[:0], Parts: c.Parts[:0]}
-	if kind := packedKinds[tag]; kind != 0 {
-		c.Kind, c.Packed = kind, true
+	*c = UnsignedTransaction{Kind: Kind(tag), Outputs: c.Outputs[:0], Orders: c.Orders[:0], Parts: c.Parts[:0]}
+	if form := accountForms[tag]; form.kind != 0 {
+		c.Kind, c.Encoding = form.kind, form.encoding
 	}
 	switch c.Kind.GetClass() {
 	case ClassAccount:
@@ -211,9 +217,9 @@ func DecodeUnsigned(unsigned []byte) (UnsignedTransaction, error) {
 	return contents, nil
 }
 
-// ComputeID returns the ID that the transaction has once it is signed. It fails if Packed or BindsSigner is set.
+// ComputeID returns the ID that the transaction has once it is signed. It fails if that depends on the signature.
 func (c *UnsignedTransaction) ComputeID() (chain.Hash, error) {
-	if c.Packed || c.BindsSigner {
+	if c.Kind.GetClass() == ClassAccount && c.Encoding != EncodingSalted || c.BindsSigner {
 		return chain.Hash{}, errors.New("ledger: the ID of this transaction depends on its signature")
 	}
 	unsigned, err := c.Encode()
@@ -244,7 +250,7 @@ func (t Transaction) SplitSignatures() (unsigned, signatures []byte) {
 	return t[:end], t[end:]
 }
 
-// GetIDPreimage returns the unsigned bytes, followed by the signature's R with Packed, or the key with BindsSigner.
+// GetIDPreimage returns the unsigned bytes, followed by the signature's R if IsPacked, or the key with BindsSigner.
 func (t Transaction) GetIDPreimage() []byte {
 	unsigned, signatures := t.SplitSignatures()
 	if t.IsPacked() {

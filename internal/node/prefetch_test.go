@@ -43,7 +43,7 @@ func newPageFixture(t *testing.T, blockCount int, maxBytes int64) *pageFixture {
 	var records []store.Record
 	for sequence := range uint64(blockCount) {
 		contents := ledger.UnsignedTransaction{
-			Kind: ledger.KindPayment, Packed: true, Account: 1, Sequence: sequence,
+			Kind: ledger.KindPayment, Account: 1, Sequence: sequence,
 			Outputs: []ledger.Output{{Amount: 1}},
 		}
 		transaction, _, err := contents.SignHedged(f.chainID, f.key, []byte{1}, nil)

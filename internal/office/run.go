@@ -206,19 +206,18 @@ func (r *payoutRunner) skipPaidRows(ctx context.Context) {
 }
 
 func (r *payoutRunner) signNextRows() ([]signedRows, error) {
-	// Of two transactions with one sequence number the ledger takes the greater, which the salt decides. With one salt, one
-	// of two runs with the same payer gets all the numbers. With a salt per transaction, each would lose half in every block.
-	count, salt := min(len(r.queue), r.RowsPerBlock), drawSalt()
+	// The hedge gives two runs with the same payer different transactions, so that each knows which rows it has paid.
+	count, hedge := min(len(r.queue), r.RowsPerBlock), drawSalt()
 	var pending []signedRows
 	for rows := range slices.Chunk(r.queue[:count], maxProvenRows) {
 		contents := ledger.UnsignedTransaction{
 			Kind: ledger.KindPayout, Account: r.statement.Number, Sequence: r.statement.Sequences.End + uint64(len(pending)),
-			Salt: salt, Payout: payout.DeriveID(r.Name),
+			Payout: payout.DeriveID(r.Name),
 		}
 		for _, index := range rows {
 			contents.Outputs = append(contents.Outputs, r.List.Rows[index].Output)
 		}
-		transaction, err := contents.Sign(r.Client.Genesis.ID(), r.PayerKey)
+		transaction, _, err := contents.SignHedged(r.Client.Genesis.ID(), r.PayerKey, hedge[:], nil)
 		if err != nil {
 			return nil, err
 		}

@@ -46,7 +46,7 @@ func newCollectorHarness(t *testing.T, rangeCount int) *collectorHarness {
 
 func (h *collectorHarness) signPayment(account uint32, sequence uint64) ledger.Transaction {
 	contents := ledger.UnsignedTransaction{
-		Kind: ledger.KindPayment, Packed: true, Account: account, Sequence: sequence, Outputs: []ledger.Output{{Amount: 1}},
+		Kind: ledger.KindPayment, Account: account, Sequence: sequence, Outputs: []ledger.Output{{Amount: 1}},
 	}
 	payment, err := contents.Sign(h.genesis.ID(), h.key)
 	if err != nil {

@@ -77,7 +77,7 @@ func TestStatusOffersASnapshotAboveTwoGigabytes(t *testing.T) {
 // payTaggedOrders pays account 9 one unit for each of ledger.MaxParts tags from each of three accounts.
 func (n *testNetwork) payTaggedOrders(firstTagByte byte) {
 	for account := range 3 {
-		contents := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Packed: true, Account: uint32(account), Sequence: n.sequences[account]}
+		contents := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Account: uint32(account), Sequence: n.sequences[account]}
 		for index := range byte(ledger.MaxParts) {
 			contents.Parts = append(contents.Parts, ledger.Part{Tag: ledger.OrderTag{firstTagByte, index}, RowCount: 1})
 			contents.Outputs = append(contents.Outputs, ledger.Output{Recipient: 9, Amount: 1})

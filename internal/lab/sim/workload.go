@@ -79,8 +79,7 @@ func (l *workload) createPayment() {
 }
 
 func (l *workload) signPayment(account uint32, sequence uint64, outputs []ledger.Output) []byte {
-	// One payment in four has the encoding of format 1, which stays valid.
-	contents := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Packed: len(l.payments)%4 > 0, Account: account, Sequence: sequence, Outputs: outputs}
+	contents := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Account: account, Sequence: sequence, Outputs: outputs}
 	transaction, err := contents.Sign(l.simulation.genesis.ID(), accountKeys[account])
 	if err != nil {
 		l.simulation.reportViolation(ViolationError, "sign payment: %v", err)

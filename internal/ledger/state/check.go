@@ -24,14 +24,12 @@ type candidate struct {
 	transaction ledger.Transaction
 	id          chain.Hash
 	sequence    uint64
-	// amount, recipient and any tag and orderID are set for a KindPayment that pays one row, which then
-	// executes without being decoded again.
+	// amount, recipient and orderID are set if IsSingleOrder. The payment then executes without being decoded again.
 	amount    uint64
 	recipient uint32
 	account   uint32
 	rowCount  uint16
 	kind      ledger.Kind
-	tag       ledger.OrderTag
 	orderID   ledger.OrderID
 }
 
@@ -97,13 +95,8 @@ func (s *State) parseBatch(data []byte, parser *ledger.BodyParser, buffer []cand
 	sections, err := parser.VisitBody(data, func(transaction ledger.Transaction, contents *ledger.UnsignedTransaction) {
 		item := candidate{transaction: transaction, sequence: contents.Sequence, account: contents.Account, kind: contents.Kind}
 		item.rowCount = uint16(len(contents.Outputs))
-		var part ledger.Part
-		if len(contents.Parts) > 0 {
-			part = contents.Parts[0]
-		}
-		if contents.Kind == ledger.KindPayment && len(contents.Outputs) == 1 && !part.IsCancelled && !part.IsForced && contents.Check == ledger.CheckNone {
-			item.tag, item.orderID = part.Tag, part.ID
-			item.recipient, item.amount = contents.Outputs[0].Recipient, contents.Outputs[0].Amount
+		if transaction.IsSingleOrder() {
+			item.orderID, item.recipient, item.amount = contents.Orders[0].ID, contents.Outputs[0].Recipient, contents.Outputs[0].Amount
 		}
 		batch.candidates = append(batch.candidates, item)
 	})

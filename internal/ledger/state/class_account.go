@@ -18,6 +18,9 @@ func (accountClass) isAdmissible(s *State, item *candidate) bool {
 }
 
 func (accountClass) isStale(s *State, item *candidate) bool {
+	if !item.transaction.IsCurrent() && s.next.protocol.Format >= chain.Format5 {
+		return true
+	}
 	return item.account < s.summary.AccountCount && !s.accounts[item.account].Sequences.IsOpen(item.sequence)
 }
 
@@ -47,7 +50,11 @@ func (accountClass) executeTransactions(run *executor, items []*candidate) []*ca
 		run.preloadAccounts(items[start:end])
 		for _, item := range items[start:end] {
 			run.decodeTransaction(item)
-			run.rotateOrders(run.peekAccount(item.account).Sequences)
+			if sender := run.peekAccount(item.account); run.summary.Format >= chain.Format5 {
+				run.advanceHorizon(sender)
+			} else if run.summary.Format >= chain.Format3 {
+				run.rotateOrdersV4(sender.Sequences)
+			}
 			run.executePayment()
 			run.recordSent(item)
 		}
@@ -81,11 +88,15 @@ func (e *executor) recordSent(item *candidate) {
 // executePayment runs an account kind. KindCancel has no outputs and no effect here.
 func (e *executor) executePayment() {
 	contents := &e.contents
+	if len(contents.Orders) > 0 {
+		e.executeOrders()
+		return
+	}
 	if len(contents.Parts) > 0 {
 		e.executeParts()
 		return
 	}
-	if contents.Kind == ledger.KindPayment && len(contents.Outputs) > 1 && e.summary.Format >= chain.Format3 {
+	if contents.Kind == ledger.KindPayment && len(contents.Outputs) > 1 && (e.summary.Format == chain.Format3 || e.summary.Format == chain.Format4) {
 		e.recordListStart(e.editOrders()) // A wallet of an earlier release does not mark its lists.
 	}
 	listedPayouts := e.editor.FindListedPayouts(contents.Account, contents.Outputs)

@@ -44,13 +44,17 @@ type changeSet struct {
 // executor runs one block on an overlay of the state.
 type executor struct {
 	*changeSet
-	state      *State
-	editor     *system.Editor
-	contents   ledger.UnsignedTransaction // of the current transaction
-	outcomes   []ledger.Outcome           // of the current transaction
-	results    ledger.ResultsBuilder
-	expirySlot uint64
-	lastPayer  struct {
+	state *State
+	// parentOrders is the state's table, or an empty one if the block drops that.
+	parentOrders *orderTable
+	matches      orderMatches
+	entryBody    []byte // a buffer
+	editor       *system.Editor
+	contents     ledger.UnsignedTransaction // of the current transaction
+	outcomes     []ledger.Outcome           // of the current transaction
+	results      ledger.ResultsBuilder
+	expirySlot   uint64
+	lastPayer    struct {
 		key       [32]byte
 		isRevoked bool
 	}
@@ -108,6 +112,10 @@ func (s *State) newExecutor(height uint64) *executor {
 		changes.chains, changes.sentLog, s.spareChanges = spare.chains, spare.sentLog, nil
 	}
 	run := &executor{changeSet: changes, state: s, editor: s.newSystemEditor(), expirySlot: math.MaxUint64}
+	run.parentOrders = &s.orders
+	if changes.orders.dropsParent = changes.summary.Format >= chain.Format5 && !s.orders.hasEntries; changes.orders.dropsParent {
+		run.parentOrders = new(orderTable)
+	}
 	run.startTreeChange()
 	return run
 }
@@ -116,10 +124,8 @@ func (e *executor) decodeTransaction(item *candidate) {
 	if contents := &e.contents; item.amount != 0 {
 		contents.Kind, contents.Account, contents.Sequence = item.kind, item.account, item.sequence
 		contents.Outputs = append(contents.Outputs[:0], ledger.Output{Recipient: item.recipient, Amount: item.amount})
-		contents.Payout, contents.Parts, contents.Check = ledger.PayoutID{}, contents.Parts[:0], ledger.CheckNone
-		if item.transaction.HasParts() {
-			contents.Parts = append(contents.Parts, ledger.Part{Tag: item.tag, RowCount: 1, ID: item.orderID})
-		}
+		contents.Orders = append(contents.Orders[:0], ledger.OrderPart{ID: item.orderID, RowCount: 1})
+		contents.Payout, contents.HasSince = ledger.PayoutID{}, false
 	} else if _, err := ledger.ReadTransaction(item.transaction, contents); err != nil {
 		panic("ledger: data of a checked batch was modified: " + err.Error())
 	}

@@ -9,7 +9,7 @@ import (
 	"slices"
 )
 
-// An account has up to 740 kB of order records, so a validator keeps them in a file. Memory holds, for each generation,
+// An account has up to 2 MB of order records, so a validator keeps them in a file. Memory holds, for each generation,
 // the latest few records, a checksum of the others, and a Bloom filter that saves 98% of single payments a read.
 //
 // Invariant: the file affects only speed. A record is used only after its checksum has matched, and no execution or
@@ -21,7 +21,7 @@ const (
 	maxUnstoredRecords = 2 * maxPendingRecords
 	// firstExtentSize holds a generation of single payments. Each further extent is twice the size of the one before.
 	firstExtentSize = 400 * recordSize
-	// filterWordCount gives 9 bits to each of ledger.OrderGeneration records, and makes storedRecords 256 bytes.
+	// filterWordCount gives 9 bits to each of ledger.RememberedCount orders, and makes storedRecords 256 bytes.
 	filterWordCount = 28
 	filterHashCount = 5
 )
@@ -45,12 +45,12 @@ type Storage interface {
 	ReportFailure(err error)
 }
 
-// recordFilter is a Bloom filter of the records' getFilterKey.
+// recordFilter is a Bloom filter of the keys of listFilterKeys.
 type recordFilter [filterWordCount]uint64
 
-func listFilterBits(record orderRecord) (bits [filterHashCount]uint64) {
+func listFilterBits(key uint64) (bits [filterHashCount]uint64) {
 	const goldenRatio = 0x9e3779b97f4a7c15
-	hash := record.getFilterKey()
+	hash := key
 	for index := range bits {
 		hash *= goldenRatio
 		bits[index] = hash >> 32 * (64 * filterWordCount) >> 32
@@ -58,15 +58,15 @@ func listFilterBits(record orderRecord) (bits [filterHashCount]uint64) {
 	return bits
 }
 
-func (f *recordFilter) addRecords(records recordList) {
-	for offset := 0; offset < len(records); offset += recordSize {
-		for _, bit := range listFilterBits(records.getRecord(offset)) {
+func (f *recordFilter) addKeys(keys iter.Seq[uint64]) {
+	for key := range keys {
+		for _, bit := range listFilterBits(key) {
 			f[bit/64] |= 1 << (bit % 64)
 		}
 	}
 }
 
-func (f *recordFilter) mayContain(key orderRecord) bool {
+func (f *recordFilter) mayContain(key uint64) bool {
 	for _, bit := range listFilterBits(key) {
 		if f[bit/64]>>(bit%64)&1 == 0 {
 			return false
@@ -127,6 +127,7 @@ func (t *orderTable) storePending(account uint32, generationIndex int) {
 		t.recordFailure(fmt.Errorf("ledger: write the order records of account %d: %w", account, err))
 		return
 	}
+	generation.stored.filter.addKeys(t.listFilterKeys(generation.pending))
 	generation.pending = nil
 }
 
@@ -160,7 +161,6 @@ func (f *orderFile) writeRecords(stored *storedRecords, records recordList) (err
 		}
 	}
 	stored.size, stored.checksum = stored.size+int32(len(records)), crc32.Update(stored.checksum, checksumTable, records)
-	stored.filter.addRecords(records)
 	return nil
 }
 

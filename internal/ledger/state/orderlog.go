@@ -4,10 +4,10 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"io"
+	"iter"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/codec"
 )
 
@@ -15,13 +15,9 @@ import (
 //
 //	record ──chain──> orderLog.digest ──64 accounts──> orderPage.digest ──> leaf
 
-const (
-	orderPageSize = 64
-	// maxGenerationRecords exceeds the records of a generation's own sequence numbers and of those that were skipped before it.
-	maxGenerationRecords = (ledger.OrderGeneration + ledger.WindowSize) * 2 * ledger.MaxTaggedRows
-)
+const orderPageSize = 64
 
-// recordList is a concatenation of big-endian records, as in snapshots and in the order file.
+// recordList is a concatenation of entries or, before format 5, of big-endian records, as in snapshots and in the order file.
 type recordList []byte
 
 func (l recordList) getRecord(offset int) orderRecord {
@@ -51,7 +47,12 @@ func (l recordList) findListEnd() uint64 {
 type orderGeneration struct {
 	stored  *storedRecords
 	pending recordList
-	listEnd uint64 // findListEnd of all of them
+	listEnd uint64 // findListEnd of all of them, before format 5
+}
+
+// mayHaveStored reports false only if no stored record has filterKey.
+func (g *orderGeneration) mayHaveStored(filterKey uint64) bool {
+	return g.stored != nil && g.stored.filter.mayContain(filterKey)
 }
 
 // The indexes of orderLog.generations.
@@ -61,6 +62,7 @@ const olderGeneration, newerGeneration = 0, 1
 type orderLog struct {
 	generations [2]orderGeneration
 	digest      chain.Hash
+	horizon     orderHorizon // that of the last such entry
 }
 
 type orderPage struct {
@@ -73,6 +75,8 @@ type orderPage struct {
 // orderTable holds the records of all accounts. Only the writer uses it.
 type orderTable struct {
 	pages []*orderPage // nil for each orderPageSize accounts without a record
+	// hasEntries is set from format 5 on.
+	hasEntries bool
 	orderFile
 }
 
@@ -84,6 +88,7 @@ type orderEdit struct {
 	// firstNewer is the offset in orderChange.added of the last rotation, or else firstAdded.
 	firstAdded, firstNewer int
 	digest                 chain.Hash
+	horizon                orderHorizon
 }
 
 // orderChange is a block's effect on the orderTable.
@@ -91,6 +96,8 @@ type orderChange struct {
 	edits       pagedList[orderEdit] // by account
 	added       recordList
 	pageDigests []chain.Hash // of all pages
+	// dropsParent marks the first block after format 4, whose records answer for no later order.
+	dropsParent bool
 }
 
 func (t *orderTable) getLog(account uint32) *orderLog {
@@ -113,7 +120,7 @@ func (t *orderTable) editLog(account uint32) *orderLog {
 
 func (t *orderTable) findRecord(account uint32, generationIndex int, query recordQuery) (orderRecord, bool) {
 	generation := &t.getLog(account).generations[generationIndex]
-	if generation.stored != nil && generation.stored.filter.mayContain(query.pattern) {
+	if generation.mayHaveStored(query.pattern.getFilterKey()) {
 		return t.readGeneration(account, generationIndex).findRecord(query)
 	}
 	return generation.pending.findRecord(query)
@@ -195,10 +202,15 @@ func computeOrdersLeaf(pageDigests []chain.Hash) chain.Hash {
 }
 
 func (t *orderTable) commit(change *orderChange) {
+	if change.dropsParent {
+		// The file's contents are arbitrary to a table that has no extents in it.
+		t.pages, t.hasEntries, t.size = nil, true, 0
+	}
 	end := len(change.added)
 	for index := change.edits.length - 1; index >= 0; index-- {
 		edit := change.edits.getElement(index)
-		t.editLog(edit.account).digest = edit.digest
+		log := t.editLog(edit.account)
+		log.digest, log.horizon = edit.digest, edit.horizon
 		if edit.rotationCount > 1 {
 			t.rotateLog(edit.account)
 		}
@@ -214,7 +226,9 @@ func (t *orderTable) commit(change *orderChange) {
 func (t *orderTable) appendRecords(account uint32, generationIndex int, records recordList) {
 	generation := &t.editLog(account).generations[generationIndex]
 	generation.pending = append(generation.pending, records...)
-	generation.listEnd = max(generation.listEnd, records.findListEnd())
+	if !t.hasEntries {
+		generation.listEnd = max(generation.listEnd, records.findListEnd())
+	}
 	if count := len(generation.pending) / recordSize; count >= maxUnstoredRecords || generation.stored != nil && count >= maxPendingRecords {
 		t.storePending(account, generationIndex)
 	}
@@ -233,6 +247,42 @@ func (t *orderTable) rotateLog(account uint32) {
 	*generations = [...]orderGeneration{generations[newerGeneration], {stored: dropped}}
 }
 
+// getUnitSize returns the bytes in which a snapshot counts a generation.
+func (t *orderTable) getUnitSize() int {
+	if t.hasEntries {
+		return 1
+	}
+	return recordSize
+}
+
+// listFilterKeys yields the key of each of records in a recordFilter.
+func (t *orderTable) listFilterKeys(records recordList) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		if t.hasEntries {
+			records.listEntries()(func(entry orderEntry) bool { return yield(getFilterKey(entry.getID())) })
+			return
+		}
+		for offset := 0; offset < len(records) && yield(records.getRecord(offset).getFilterKey()); {
+			offset += recordSize
+		}
+	}
+}
+
+// restoreLog derives the digest and the horizon of a log. It reports whether the digest covers all of newer.
+func (t *orderTable) restoreLog(log *orderLog, older, newer recordList) bool {
+	if log.digest = hashGeneration(older); !t.hasEntries {
+		log.digest = extendDigest(log.digest, newer)
+		return true
+	}
+	size := 0
+	for entry := range newer.listEntries() {
+		if log.digest, size = extendByEntry(log.digest, entry), size+len(entry); entry.isHorizon() {
+			log.horizon = entry.readHorizon()
+		}
+	}
+	return size == len(newer)
+}
+
 // writeTo writes the logs of accountCount accounts.
 func (t *orderTable) writeTo(output io.Writer, accountCount int) error {
 	var buffer []byte
@@ -240,7 +290,7 @@ func (t *orderTable) writeTo(output io.Writer, accountCount int) error {
 		buffer = buffer[:0]
 		for generationIndex := range emptyOrderLog.generations {
 			records := t.readGeneration(account, generationIndex)
-			buffer = append(binary.AppendUvarint(buffer, uint64(len(records)/recordSize)), records...)
+			buffer = append(binary.AppendUvarint(buffer, uint64(len(records)/t.getUnitSize())), records...)
 		}
 		if _, err := output.Write(buffer); err != nil {
 			return err
@@ -252,11 +302,14 @@ func (t *orderTable) writeTo(output io.Writer, accountCount int) error {
 // readFrom inverts writeTo.
 func (t *orderTable) readFrom(reader *wire.Reader, accountCount int) {
 	readRecords := func() recordList {
-		return reader.Bytes(recordSize * codec.ReadCount(reader, maxGenerationRecords, recordSize))
+		unitSize := t.getUnitSize()
+		return reader.Bytes(unitSize * codec.ReadCount(reader, maxGenerationSize/unitSize, unitSize))
 	}
 	for account := uint32(0); int(account) < accountCount && t.err == nil; account++ {
 		if older, newer := readRecords(), readRecords(); len(older)+len(newer) > 0 {
-			t.editLog(account).digest = extendDigest(hashGeneration(older), newer)
+			if !t.restoreLog(t.editLog(account), older, newer) {
+				reader.Fail("the order entries of account %d are malformed", account)
+			}
 			t.appendRecords(account, olderGeneration, older)
 			t.appendRecords(account, newerGeneration, newer)
 		}

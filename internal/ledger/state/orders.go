@@ -1,153 +1,141 @@
 package state
 
 import (
-	"encoding/binary"
 	"slices"
 
-	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/ledger/system"
 )
 
-// editOrders returns the edit of the current transaction's account. Accounts execute in ascending order.
-func (e *executor) editOrders() *orderEdit {
-	edits, account, end := &e.orders.edits, e.contents.Account, len(e.orders.added)
-	if edits.length == 0 || edits.getElement(edits.length-1).account != account {
-		*edits.addElement() = orderEdit{account: account, firstAdded: end, firstNewer: end, digest: e.state.orders.getLog(account).digest}
-	}
-	return edits.getElement(edits.length - 1)
+// This file executes the parts of format 5, by the rules L1 to L5 of journal/one-active-wallet.md.
+//
+// Invariant: of two overlapping rows that an account's log has, at most one is paid, and none is paid after the other's
+// refusal unless its signer had seen that.
+
+// orderMatches holds what the account's log says about the orders of the current transaction.
+type orderMatches struct {
+	// rows includes every recorded row that overlaps one of the transaction.
+	rows []orderRow
+	// recordedIDs holds the IDs with an entry, and wholeLists those with entryStartsList.
+	recordedIDs, wholeLists []ledger.OrderID
 }
 
-// rotateOrders drops the older generation if the current transaction's sequence number starts a new one.
-func (e *executor) rotateOrders(window ledger.SequenceWindow) {
-	isNewGeneration := (e.contents.Sequence+1)/ledger.OrderGeneration > window.End/ledger.OrderGeneration
-	if !isNewGeneration || e.summary.Format < chain.Format3 {
-		return
+func addID(ids []ledger.OrderID, id ledger.OrderID) []ledger.OrderID {
+	if slices.Contains(ids, id) {
+		return ids
 	}
-	edit := e.editOrders()
-	e.orders.added = slices.Delete(e.orders.added, edit.firstAdded, edit.firstNewer)
-	older := e.orders.added[edit.firstAdded:]
-	if edit.rotationCount == 0 {
-		older = slices.Concat(e.state.orders.readGeneration(edit.account, newerGeneration), older)
-	}
-	edit.rotationCount, edit.firstNewer, edit.digest = min(edit.rotationCount+1, 2), len(e.orders.added), hashGeneration(older)
+	return append(ids, id)
 }
 
-func (e *executor) findRecord(edit *orderEdit, query recordQuery) (orderRecord, bool) {
-	record, found := e.orders.added[edit.firstAdded:].findRecord(query)
-	for index := edit.rotationCount; index <= newerGeneration && !found; index++ {
-		record, found = e.state.orders.findRecord(edit.account, index, query)
+func (m *orderMatches) noteEntry(id ledger.OrderID, startsList bool) {
+	if m.recordedIDs = addID(m.recordedIDs, id); startsList {
+		m.wholeLists = addID(m.wholeLists, id)
 	}
-	return record, found
 }
 
-func (e *executor) addRecord(edit *orderEdit, record orderRecord) {
-	e.orders.added = binary.BigEndian.AppendUint64(e.orders.added, uint64(record))
-	edit.digest = extendDigest(edit.digest, e.orders.added[len(e.orders.added)-recordSize:])
-}
-
-// findPartRecord returns the low byte of the group record of an earlier execution of part, or of its first group.
-func (e *executor) findPartRecord(edit *orderEdit, part ledger.Part, rows []ledger.Output) (orderRecord, bool) {
-	if part.HasID() {
-		if record, found := e.findRecord(edit, buildIDQuery(part.ID, rows[0])); found {
-			return record.getIDResult(), true
+// loadMatches reads the log once for all parts of the current transaction.
+func (e *executor) loadMatches(edit *orderEdit) {
+	matches, parts := &e.matches, e.contents.Orders
+	matches.rows, matches.recordedIDs, matches.wholeLists = matches.rows[:0], matches.recordedIDs[:0], matches.wholeLists[:0]
+	const recipientFilterSize = 1024
+	var recipients [recipientFilterSize / 64]uint64
+	for _, row := range e.contents.Outputs {
+		recipients[row.Recipient%recipientFilterSize/64] |= 1 << (row.Recipient % 64)
+	}
+	hasSingle := slices.ContainsFunc(parts, func(part ledger.OrderPart) bool { return !part.IsList })
+	addMatches := func(records recordList) {
+		for entry := range records.listEntries() {
+			if id := entry.getID(); !slices.ContainsFunc(parts, func(part ledger.OrderPart) bool { return part.ID == id }) {
+				continue
+			}
+			flags, _ := entry.readHeader()
+			matches.noteEntry(entry.getID(), flags&entryStartsList != 0)
+			for row := range entry.listRows() {
+				if hasSingle || !row.isList || recipients[row.Recipient%recipientFilterSize/64]>>(row.Recipient%64)&1 == 1 {
+					matches.rows = append(matches.rows, row)
+				}
+			}
 		}
 	}
-	record, found := e.findRecord(edit, buildGroupQuery(e.computeGroupKey(part, rows)))
-	return record % recordStep, found
+	for index := edit.rotationCount; index <= newerGeneration; index++ {
+		generation := &e.parentOrders.getLog(edit.account).generations[index]
+		if slices.ContainsFunc(parts, func(part ledger.OrderPart) bool { return generation.mayHaveStored(getFilterKey(part.ID)) }) {
+			addMatches(e.parentOrders.readGeneration(edit.account, index))
+		} else {
+			addMatches(generation.pending)
+		}
+	}
+	addMatches(e.orders.added[edit.firstAdded:])
 }
 
-func (e *executor) computeGroupKey(part ledger.Part, rows []ledger.Output) orderRecord {
-	return orderRecord(ledger.ComputeFingerprint(part.Tag, e.contents.Payout, rows))
-}
-
-// listParts yields each part of the current transaction and its rows.
-func (e *executor) listParts(yield func(ledger.Part, []ledger.Output) bool) {
-	rows := e.contents.Outputs
-	for _, part := range e.contents.Parts {
-		if !yield(part, rows[:part.RowCount]) {
-			return
+// executeOrders gives each row of the current transaction its outcome, and records it.
+func (e *executor) executeOrders() {
+	edit, matches, rows := e.editOrders(), &e.matches, e.contents.Outputs
+	e.loadMatches(edit)
+	sentIndex := e.peekAccount(edit.account).Sent.Count
+	for index := range e.contents.Orders {
+		part, firstRecorded := &e.contents.Orders[index], len(matches.rows)
+		isForgotten := e.contents.HasSince && e.contents.Since < edit.horizon.start && !slices.Contains(matches.wholeLists, part.ID)
+		listedPayouts := e.editor.FindListedPayouts(edit.account, rows[:part.RowCount])
+		for rowIndex, output := range rows[:part.RowCount] {
+			row := orderRow{Output: output, offset: part.GetOffset(rowIndex), sentIndex: sentIndex, id: part.ID, isList: part.IsList}
+			paid, refusal := matches.findOverlaps(&row, part.After)
+			var outcome ledger.Outcome
+			switch {
+			case paid != nil && paid.Output == row.Output && paid.offset == row.offset:
+				outcome = ledger.OutcomePaidBefore
+			case paid != nil:
+				outcome = ledger.OutcomeOrderConflict
+			case isForgotten:
+				outcome = ledger.OutcomeForgotten
+			case part.IsCancelled || refusal != nil && refusal.state == rowCancelled:
+				outcome = ledger.OutcomeCancelled
+			case refusal != nil:
+				outcome = e.repeatRejection(output)
+			default:
+				outcome = e.executeRow(output, listedPayouts)
+			}
+			if e.outcomes = append(e.outcomes, outcome); paid == nil && !isForgotten {
+				matches.rows = append(matches.rows, e.applyOutcome(row, outcome))
+			}
+		}
+		if recorded := matches.rows[firstRecorded:]; len(recorded) > 0 {
+			startsList := part.IsList && part.After == 0 && !slices.Contains(matches.recordedIDs, part.ID)
+			matches.noteEntry(part.ID, startsList)
+			e.entryBody = appendOrderBody(e.entryBody[:0], startsList, recorded)
+			e.addEntry(edit, part.ID, e.entryBody)
 		}
 		rows = rows[part.RowCount:]
 	}
 }
 
-// executeParts gives each part its recorded result if it has one, and otherwise executes and records it.
-func (e *executor) executeParts() {
-	edit := e.editOrders()
-	if e.lacksOrderID(edit) || !e.runCheck(edit) {
-		e.outcomes = append(e.outcomes, slices.Repeat([]ledger.Outcome{ledger.OutcomeStaleCheck}, len(e.contents.Outputs))...)
-		return
-	}
-	for part, rows := range e.listParts {
-		listedPayouts := e.editor.FindListedPayouts(e.contents.Account, rows)
-		if part.HasID() {
-			e.executeIdentifiedPart(edit, part, rows, listedPayouts)
-			continue
-		}
-		key := e.computeGroupKey(part, rows)
-		for group := range slices.Chunk(rows, recordRowCount) {
-			if record, found := e.findRecord(edit, buildGroupQuery(key)); found {
-				e.repeatRecord(record, group)
-			} else {
-				e.addRecord(edit, key|e.executeGroup(group, part.IsCancelled, listedPayouts))
-				e.recordRows(edit, part, group)
+// findOverlaps returns a paid row that overlaps row, an equal one if there is any, and the latest unpaid one whose
+// sent entry has at least the index after. Either may be nil.
+func (m *orderMatches) findOverlaps(row *orderRow, after uint64) (paid, refusal *orderRow) {
+	for index := range m.rows {
+		switch other := &m.rows[index]; {
+		case !row.overlaps(other):
+		case other.state == rowPaid:
+			if paid = other; other.Output == row.Output && other.offset == row.offset {
+				return paid, nil
 			}
-			key += recordStep
-		}
-		e.recordListTag(edit, part)
-	}
-}
-
-func (e *executor) executeIdentifiedPart(edit *orderEdit, part ledger.Part, rows []ledger.Output, listedPayouts []*system.Payout) {
-	if record, found := e.findPartRecord(edit, part, rows); found {
-		e.repeatRecord(record, rows)
-	} else if !part.IsCancelled && !part.IsForced && e.hasPaidOtherRow(edit, part, rows[0]) {
-		e.outcomes = append(e.outcomes, ledger.OutcomeOrderConflict)
-	} else {
-		e.addRecord(edit, buildIDRecord(part.ID, rows[0], e.executeGroup(rows, part.IsCancelled, listedPayouts)))
-		e.recordRows(edit, part, rows)
-	}
-}
-
-// executeGroup returns the low byte of the rows' record.
-func (e *executor) executeGroup(
-	rows []ledger.Output, isCancelled bool, listedPayouts []*system.Payout,
-) (result orderRecord) {
-	if isCancelled {
-		e.repeatRecord(recordCancelled, rows)
-		return recordCancelled
-	}
-	for index, row := range rows {
-		outcome := e.executeRow(row, listedPayouts)
-		if outcome == ledger.OutcomeConfirmed || outcome == ledger.OutcomeAlreadyPaid {
-			result |= 1 << index
-		}
-		e.outcomes = append(e.outcomes, outcome)
-	}
-	return result
-}
-
-func (e *executor) repeatRecord(record orderRecord, rows []ledger.Output) {
-	for index, row := range rows {
-		outcome := ledger.OutcomePaidBefore
-		if record&recordCancelled != 0 {
-			outcome = ledger.OutcomeCancelled
-		} else if record>>index&1 == 0 {
-			outcome = e.repeatRejection(row)
-		}
-		e.outcomes = append(e.outcomes, outcome)
-	}
-}
-
-// repeatRejection returns the outcome of a row that was rejected before. A record has no room for the reason, so from
-// format 4 on the payout tells whether the recipient may have money from it.
-func (e *executor) repeatRejection(row ledger.Output) ledger.Outcome {
-	if e.contents.Kind == ledger.KindPayout && e.summary.Format >= chain.Format4 {
-		outcome := e.editor.CheckPayoutRow(e.contents.Payout, e.contents.Account, row)
-		if outcome == ledger.OutcomeAlreadyPaid || outcome == ledger.OutcomePaidOtherAmount || outcome == ledger.OutcomePayoutClosed {
-			return outcome
+		case other.sentIndex >= after && (refusal == nil || other.sentIndex >= refusal.sentIndex):
+			refusal = other
 		}
 	}
-	return ledger.OutcomeRejectedBefore
+	return paid, refusal
+}
+
+// applyOutcome returns the record of row. What a payout has already paid the recipient counts as paid under the row's ID.
+func (e *executor) applyOutcome(row orderRow, outcome ledger.Outcome) orderRow {
+	switch outcome {
+	case ledger.OutcomeConfirmed:
+		row.state = rowPaid
+	case ledger.OutcomeAlreadyPaid, ledger.OutcomePaidOtherAmount:
+		row.state, row.offset, row.Amount = rowPaid, 0, e.editor.GetPayout(e.contents.Payout).GetRow(row.Recipient).Amount
+	case ledger.OutcomeCancelled:
+		row.state = rowCancelled
+	default:
+		row.state = rowRejected
+	}
+	return row
 }

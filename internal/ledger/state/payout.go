@@ -125,3 +125,15 @@ func (e officeExecutor) reversePayoutRow(id ledger.PayoutID, recipient uint32, r
 	}
 	return outcome
 }
+
+// repeatRejection returns the outcome of a row that was rejected before. A record has no room for the reason, so from
+// format 4 on the payout tells whether the recipient may have money from it.
+func (e *executor) repeatRejection(row ledger.Output) ledger.Outcome {
+	if e.contents.Kind == ledger.KindPayout && e.summary.Format >= chain.Format4 {
+		outcome := e.editor.CheckPayoutRow(e.contents.Payout, e.contents.Account, row)
+		if outcome == ledger.OutcomeAlreadyPaid || outcome == ledger.OutcomePaidOtherAmount || outcome == ledger.OutcomePayoutClosed {
+			return outcome
+		}
+	}
+	return ledger.OutcomeRejectedBefore
+}

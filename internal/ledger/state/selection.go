@@ -113,15 +113,14 @@ func (s *State) keepExecutable(items []*candidate) []*candidate {
 }
 
 // isExecutable takes 1 + the sequence number of the account's previous transaction in the block, or 0.
-// Format 1 has no packed transactions and stops at an account's first unused number.
+// Format 1 stops at an account's first unused number.
 func (s *State) isExecutable(item *candidate, minSequence uint64) bool {
 	window := s.accounts[item.account].Sequences
-	if s.next.protocol.Format == chain.Format1 {
-		return item.sequence == max(minSequence, window.End) && !item.transaction.IsPacked()
-	}
 	format := s.next.protocol.Format
-	isInFormat := format >= chain.Format4 || !item.transaction.HasParts() || format == chain.Format3 && !item.transaction.NeedsFormat4()
-	return isInFormat && item.sequence >= minSequence && window.IsOpen(item.sequence)
+	if format == chain.Format1 && item.sequence != max(minSequence, window.End) {
+		return false
+	}
+	return item.transaction.IsInFormat(format) && item.sequence >= minSequence && (format == chain.Format1 || window.IsOpen(item.sequence))
 }
 
 // compareWithinAccount breaks ties by descending bytes, which puts a cancellation first.

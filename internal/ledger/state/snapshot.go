@@ -98,6 +98,7 @@ func (s *State) readFrom(reader *wire.Reader, genesis *chain.Genesis) {
 		s.accounts[index].ReadFrom(reader, format)
 	}
 	if format >= chain.Format3 {
+		s.orders.hasEntries = format >= chain.Format5
 		s.orders.readFrom(reader, len(s.accounts))
 	}
 	s.officeLog = make([]system.Record, codec.ReadCount(reader, math.MaxInt, 33))

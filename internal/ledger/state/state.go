@@ -69,6 +69,7 @@ func NewState(genesis *chain.Genesis, allocation ledger.Allocation) (*State, err
 	}
 	state := &State{accounts: allocation.BuildAccounts(), system: system.NewState(&genesis.Roles)}
 	state.summary.Supply.Opening, state.summary.Format = total, genesis.Format
+	state.orders.hasEntries = genesis.Format >= chain.Format5
 	if genesis.Format != chain.Format1 {
 		state.tree.Seed = ledger.ConvertAccounts(state.accounts)
 	}

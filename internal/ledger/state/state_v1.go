@@ -33,8 +33,7 @@ func (e *executor) updateTreeV1() {
 
 // convertAccountsV1 changes every account in the first block after format 1, and none in any other block.
 func (e *executor) convertAccountsV1() {
-	e.tree.isConversion = e.parent.Format == chain.Format1 && e.summary.Format != chain.Format1
-	if !e.tree.isConversion {
+	if e.parent.Format != chain.Format1 || e.summary.Format == chain.Format1 {
 		return
 	}
 	converted := slices.Clone(e.state.accounts)

@@ -22,7 +22,7 @@ type treeChange struct {
 	// nodes and recent are valid if isRebuilt.
 	nodes  merkle.SaltedTree
 	recent []ledger.RecentEntry
-	// isConversion marks the first block after format 1.
+	// isConversion marks the first block after format 1, and the first after format 4.
 	isConversion bool
 
 	levelsV1 []merkle.LevelUpdate
@@ -48,6 +48,7 @@ func (s *State) buildTree() {
 func (e *executor) startTreeChange() {
 	e.tree.seed, e.tree.encodedLinks = e.state.tree.Seed, e.tree.encodedLinks[:0]
 	e.sentLog = newSentLog(e.summary.Height, e.sentLog)
+	e.tree.isConversion = e.orders.dropsParent || e.parent.Format == chain.Format1 && e.summary.Format != chain.Format1
 	e.convertAccountsV1()
 	if e.summary.Format != chain.Format1 && e.summary.Height >= ledger.ViewKeyLifetime {
 		e.rotateViewKeys()
@@ -134,7 +135,7 @@ func (e *executor) rebuildTree() {
 		return
 	}
 	accountCount, changedCount := e.summary.AccountCount, len(change.update.Indexes)
-	ordersLeaf, freeLeafCount := e.orders.finish(&e.state.orders), ledger.MaxAccounts-int(accountCount)
+	ordersLeaf, freeLeafCount := e.orders.finish(e.parentOrders), ledger.MaxAccounts-int(accountCount)
 	if ordersLeaf != (chain.Hash{}) {
 		freeLeafCount = max(freeLeafCount-1, 0)
 	}

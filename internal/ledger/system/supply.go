@@ -56,7 +56,8 @@ func (e *Editor) IsUnacknowledged(record *Record, contents *ledger.UnsignedTrans
 		return record.IsRepeatedBy(contents.KnownHeight, contents.RepeatSlot, e.height-1, e.GetParentSlot())
 	}
 	// A proposal of format 3 keeps the result that it had before the restart block, which repeats its parent's slot.
-	return record.Height >= e.protocol.FormatHeight || record.MayFollow(contents.RepeatSlot, e.protocol.FormatHeight-2, e.next.upgradeSlot)
+	upgradeHeight := e.protocol.GetFirstHeight(chain.Format4)
+	return record.Height >= upgradeHeight || record.MayFollow(contents.RepeatSlot, upgradeHeight-2, e.next.upgradeSlot)
 }
 
 // MayRepeatFormat2 reports whether contents, an issue or a redemption, may repeat an equal one of

@@ -88,7 +88,7 @@ func TestFalseHeightInAPageDoesNotHideTheHistory(t *testing.T) {
 		const entryCount = ledger.AccumulatorInterval + 1
 		network, key := apitest.Start(t, 1), apitest.DeriveKey(0)
 		for sequence := range uint64(entryCount) {
-			contents := ledger.UnsignedTransaction{Kind: ledger.KindCancel, Packed: true, Sequence: sequence}
+			contents := ledger.UnsignedTransaction{Kind: ledger.KindCancel, Sequence: sequence}
 			transaction, err := contents.Sign(network.Genesis.ID(), key)
 			requireNoError(t, errors.Join(err, network.Submit(t.Context(), [][]byte{transaction})))
 			network.AdvanceBlocks(1)

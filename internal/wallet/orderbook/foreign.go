@@ -207,7 +207,7 @@ func splitForeignParts(contents *ledger.UnsignedTransaction, outcomes []ledger.O
 // isSignedByKey reports whether the Book's key reproduces the transaction's ID. A page omits the rest of the signature.
 // The ID of a sale's payment is not reproduced if it has a SelectSaleCommitment, as those of version 0.3.0 do.
 func (b *Book) isSignedByKey(entry *ledger.SentEntry, contents *ledger.UnsignedTransaction) bool {
-	if !contents.Packed {
+	if contents.Encoding == ledger.EncodingSalted {
 		return false
 	}
 	var laterParts []ledger.Fingerprint

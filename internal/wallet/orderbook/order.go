@@ -258,7 +258,7 @@ func (o *Order) mapRecipients() map[uint32]bool {
 
 // newContents returns a transaction for the order, without rows.
 func (o *Order) newContents(account uint32, sequence uint64) ledger.UnsignedTransaction {
-	contents := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Packed: true, Account: account, Sequence: sequence}
+	contents := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Encoding: ledger.EncodingPacked, Account: account, Sequence: sequence}
 	if len(o.PayoutID) > 0 {
 		contents.Kind, contents.Payout = ledger.KindPayout, ledger.PayoutID(o.PayoutID)
 	}

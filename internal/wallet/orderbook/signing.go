@@ -111,7 +111,7 @@ func (b *Book) advanceWindow(order *Order, freeBytes int) []outbox.Item {
 }
 
 func (b *Book) newCancelContents(sequence uint64) *ledger.UnsignedTransaction {
-	return &ledger.UnsignedTransaction{Kind: ledger.KindCancel, Packed: true, Account: b.Number, Sequence: sequence}
+	return &ledger.UnsignedTransaction{Kind: ledger.KindCancel, Encoding: ledger.EncodingPacked, Account: b.Number, Sequence: sequence}
 }
 
 // SignQueued signs the oldest queued parts that fit freeBytes of packet. Each part gets its own transaction, unless

@@ -8,11 +8,11 @@ import (
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
-// The rules here refuse a payment that is no repeat, but may be another copy's form of an order that has executed.
+// The rules of format 4 here refuse a payment that is no repeat, but may be another copy's form of an order that has executed.
 // journal/bug-copies-pay-twice.md has the design.
 
 func (e *executor) hasRowRecords() bool {
-	return e.summary.Format >= chain.Format4 && e.contents.Kind == ledger.KindPayment
+	return e.summary.Format == chain.Format4 && e.contents.Kind == ledger.KindPayment
 }
 
 // recordRows adds the row records of part for rows, which have the latest outcomes.

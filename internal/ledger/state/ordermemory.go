@@ -1,0 +1,115 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/bilvana/mixledger/internal/base/wire"
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger"
+)
+
+// This file decides what an account's log keeps: two generations of ledger.RememberedCount sent entries, and its
+// latest lists.
+
+const (
+	keptListCount = 2
+	// maxKeptListSize bounds the bytes of a list that outlasts its generation. A row takes about 7.
+	maxKeptListSize = 256 << 10
+	// maxGenerationSize exceeds the entries of ledger.RememberedCount transactions and of the kept lists.
+	maxGenerationSize = 2 << 20
+)
+
+// editOrders returns the edit of the current transaction's account. Accounts execute in ascending order.
+func (e *executor) editOrders() *orderEdit {
+	edits, account, end := &e.orders.edits, e.contents.Account, len(e.orders.added)
+	if edits.length == 0 || edits.getElement(edits.length-1).account != account {
+		log := e.parentOrders.getLog(account)
+		*edits.addElement() = orderEdit{account: account, firstAdded: end, firstNewer: end, digest: log.digest, horizon: log.horizon}
+	}
+	return edits.getElement(edits.length - 1)
+}
+
+func (e *executor) addEntry(edit *orderEdit, id ledger.OrderID, body []byte) {
+	start := len(e.orders.added)
+	e.orders.added = wire.AppendSized(append(e.orders.added, id[:]...), body)
+	edit.digest = extendByEntry(edit.digest, orderEntry(e.orders.added[start:]))
+}
+
+// extendByEntry hashes a first byte that hashGeneration's input never has.
+func extendByEntry(digest chain.Hash, entry orderEntry) chain.Hash {
+	var buffer [64]byte
+	return sha256.Sum256(append(append(append(buffer[:0], 2), digest[:]...), entry...))
+}
+
+// advanceHorizon precedes each transaction of account. Order IDs depend on the account's key, so the log of an
+// earlier key or format does not answer for them.
+func (e *executor) advanceHorizon(account *ledger.Account) {
+	edit, sentCount := e.editOrders(), account.Sent.Count
+	horizon := edit.horizon
+	if keyPrefix := binary.BigEndian.Uint64(account.Key[:]); keyPrefix != horizon.keyPrefix {
+		horizon = orderHorizon{keyPrefix, sentCount}
+	}
+	isNewGeneration := sentCount > 0 && sentCount%ledger.RememberedCount == 0
+	if isNewGeneration {
+		horizon.start = max(horizon.start, sentCount-ledger.RememberedCount)
+		e.rotateGenerations(edit, selectKeptEntries(e.readGenerations(edit)))
+	}
+	if isNewGeneration || horizon != edit.horizon {
+		edit.horizon, e.entryBody = horizon, horizon.appendTo(e.entryBody[:0])
+		e.addEntry(edit, ledger.OrderID{}, e.entryBody)
+	}
+}
+
+// readGenerations returns copies of the two generations after edit.
+func (e *executor) readGenerations(edit *orderEdit) (older, newer recordList) {
+	generations := [...]recordList{e.orders.added[edit.firstAdded:edit.firstNewer], e.orders.added[edit.firstNewer:]}
+	for index := range generations {
+		var inherited recordList
+		if parentIndex := index + edit.rotationCount; parentIndex <= newerGeneration {
+			inherited = e.parentOrders.readGeneration(edit.account, parentIndex)
+		}
+		generations[index] = slices.Concat(inherited, generations[index])
+	}
+	return generations[olderGeneration], generations[newerGeneration]
+}
+
+// rotateGenerations drops the older generation. The newer one, followed by kept, takes its index.
+func (e *executor) rotateGenerations(edit *orderEdit, kept recordList) {
+	e.orders.added = append(slices.Delete(e.orders.added, edit.firstAdded, edit.firstNewer), kept...)
+	older := e.orders.added[edit.firstAdded:]
+	if edit.rotationCount == 0 {
+		older = slices.Concat(e.parentOrders.readGeneration(edit.account, newerGeneration), older)
+	}
+	edit.rotationCount, edit.firstNewer, edit.digest = min(edit.rotationCount+1, 2), len(e.orders.added), hashGeneration(older)
+}
+
+// selectKeptEntries returns the entries of older that belong to the lists with the latest entries. It keeps all of a
+// list or none.
+func selectKeptEntries(older, newer recordList) (kept recordList) {
+	lastIndexes := map[ledger.OrderID]uint64{}
+	for entry := range slices.Concat(older, newer).listEntries() {
+		if flags, sentIndex := entry.readHeader(); !entry.isHorizon() && flags&entryIsList != 0 {
+			lastIndexes[entry.getID()] = max(lastIndexes[entry.getID()], sentIndex)
+		}
+	}
+	latest := slices.SortedFunc(maps.Keys(lastIndexes), func(a, b ledger.OrderID) int {
+		return cmp.Or(cmp.Compare(lastIndexes[b], lastIndexes[a]), bytes.Compare(a[:], b[:]))
+	})
+	for _, id := range latest[:min(len(latest), keptListCount)] {
+		start := len(kept)
+		for entry := range older.listEntries() {
+			if entry.getID() == id {
+				kept = append(kept, entry...)
+			}
+		}
+		if len(kept)-start > maxKeptListSize {
+			kept = kept[:start]
+		}
+	}
+	return kept
+}
