@@ -35,7 +35,7 @@ rejection only repeats an earlier one.
 **Memory.** The ledger keeps the records of an account's latest 192 to 384 sent entries, and those of its latest two lists. A key
 replacement and the upgrade to format 5 count as forgetting, since IDs are keyed by the account's secret, although a
 replacement drops no record. The ledger remembers a
-*whole list* while it has the record that began it: a part with `After` = 0 when the ID had no record.
+*whole list* while it has the record that began it: a part of a first attempt that is no continuation, when the ID had no record.
 
 **Admission.** Format 5 admits only its own four first bytes. An earlier transaction that has not executed below the first block of
 format 5 is therefore void, and any proof from such a block that lacks it shows that.
@@ -64,8 +64,8 @@ format 5 is therefore void, and any proof from such a block that lacks it shows 
   passed 192 entries without one; it then asks in any case. A continued list takes the ID that was read, and `Since` = 0, so the ledger
   decides about the rows that were not read. A list without that answer is signed only after an accounted proof since the store was
   opened, so a stale copy stops first.
-- **W7. Partial lists.** A wallet that sends only the unpaid rows of a list, as in a retry or after the upgrade, uses an `After`
-  above 0, so the ledger does not take them for the whole list. It sends no row that would raise what it knows the list to have paid a
+- **W7. Partial lists.** A wallet that knows any outcome of a list marks its further parts as continuations, so the ledger does not
+  take them for the whole list. It sends no rows that would raise what it knows the list to have paid a
   recipient above the new file's total for that recipient.
 
 ## Options

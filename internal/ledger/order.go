@@ -36,6 +36,9 @@ type OrderPart struct {
 	IsList bool
 	// IsCancelled refuses the rows that are not paid yet.
 	IsCancelled bool
+	// IsContinuation says that the signer knows an outcome under ID, so the part is not the beginning of its list. An
+	// After above 0 implies that.
+	IsContinuation bool
 	// After is the number of sent entries whose refusals of these rows the signer overrides. It is 0 in a first attempt.
 	After uint64
 	// Offsets is nil, or holds the result of ComputeOffsets for each row of a list.
@@ -43,7 +46,8 @@ type OrderPart struct {
 }
 
 // ComputeOffsets returns the start of each row's interval, which is as long as its amount. The rows of one recipient,
-// sorted by amount, adjoin from 0 on, so the set of intervals does not depend on the order of rows.
+// sorted by amount, adjoin from 0 on, so the set of intervals does not depend on the order of rows. The amounts
+// must total at most MaxAmount.
 func ComputeOffsets(rows []Output) []uint64 {
 	indexes, offsets := make([]int, len(rows)), make([]uint64, len(rows))
 	for index := range indexes {
@@ -54,8 +58,7 @@ func ComputeOffsets(rows []Output) []uint64 {
 	})
 	for position := 1; position < len(indexes); position++ {
 		if previous, index := indexes[position-1], indexes[position]; rows[previous].Recipient == rows[index].Recipient {
-			// No account holds more than MaxAmount, so rows beyond it may share an interval.
-			offsets[index] = min(offsets[previous]+rows[previous].Amount, MaxAmount)
+			offsets[index] = offsets[previous] + rows[previous].Amount
 		}
 	}
 	return offsets
@@ -74,6 +77,7 @@ const (
 	partIsList = 1 << iota
 	partHasAfter
 	partHasOffsets
+	partIsContinuation
 	partIsCancelled
 )
 
@@ -91,6 +95,7 @@ func (p *OrderPart) countOffsets() (count int) {
 
 func (p *OrderPart) getFlags() byte {
 	flags := setFlag(setFlag(0, partIsList, p.IsList), partHasAfter, p.After > 0)
+	flags = setFlag(flags, partIsContinuation, p.IsContinuation)
 	return setFlag(setFlag(flags, partHasOffsets, p.countOffsets() > 0), partIsCancelled, p.IsCancelled)
 }
 
@@ -120,7 +125,8 @@ func (p *OrderPart) appendTo(buffer []byte) []byte {
 // readOrderPart accepts only what appendTo writes.
 func readOrderPart(reader *wire.Reader) OrderPart {
 	flags := reader.Uint8()
-	part := OrderPart{RowCount: 1, IsList: flags&partIsList != 0, IsCancelled: flags&partIsCancelled != 0}
+	part := OrderPart{RowCount: 1, IsList: flags&partIsList != 0}
+	part.IsCancelled, part.IsContinuation = flags&partIsCancelled != 0, flags&partIsContinuation != 0
 	if reader.Fill(part.ID[:]); part.IsList {
 		part.RowCount = int(reader.Uint8())
 	}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"crypto/ed25519"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -19,11 +20,23 @@ func TestPackedContentsSurviveARoundTrip(t *testing.T) {
 	})
 	rapid.Check(t, func(t *rapid.T) {
 		contents := UnsignedTransaction{
-			Kind: rapid.SampledFrom([]Kind{KindPayment, KindPayout}).Draw(t, "kind"), Packed: true,
+			Kind:     rapid.SampledFrom([]Kind{KindPayment, KindPayout}).Draw(t, "kind"),
+			Encoding: rapid.SampledFrom([]Encoding{EncodingCurrent, EncodingPacked}).Draw(t, "encoding"),
 			Sequence: rapid.Uint64().Draw(t, "sequence"), Outputs: rapid.SliceOfN(drawOutput, 1, 20).Draw(t, "outputs"),
 		}
-		decoded, err := DecodeUnsigned(contents.AppendTo(nil))
-		if err != nil || !decoded.Packed || decoded.Kind != contents.Kind || !slices.Equal(decoded.Outputs, contents.Outputs) {
+		for rowCount := len(contents.Outputs); contents.Encoding == EncodingCurrent && rowCount > 0; {
+			part := OrderPart{ID: OrderID{1}, RowCount: rapid.IntRange(1, rowCount).Draw(t, "rowCount"), IsCancelled: rapid.Bool().Draw(t, "isCancelled")}
+			part.IsList, part.After = part.RowCount > 1 || rapid.Bool().Draw(t, "isList"), rapid.Uint64().Draw(t, "after")
+			part.IsContinuation = rapid.Bool().Draw(t, "isContinuation")
+			if offsets := rapid.SliceOfN(rapid.Uint64Max(MaxAmount), part.RowCount, part.RowCount).Draw(t, "offsets"); part.IsList && slices.Max(offsets) > 0 {
+				part.Offsets = offsets
+			}
+			contents.Orders, rowCount = append(contents.Orders, part), rowCount-part.RowCount
+			if rapid.Bool().Draw(t, "hasSince") {
+				contents.HasSince, contents.Since = true, rapid.Uint64().Draw(t, "since")
+			}
+		}
+		if decoded, err := DecodeUnsigned(contents.AppendTo(nil)); err != nil || !reflect.DeepEqual(decoded, contents) {
 			t.Fatalf("decoded %+v with error %v, expected %+v", decoded, err, contents)
 		}
 	})
@@ -34,6 +47,12 @@ func FuzzAccountKindsHaveOneEncoding(f *testing.F) {
 	f.Add([]byte{tagList, 0, 0, 2, 8, 9, 1, 1, 2, 2, 0})    // amounts wider than necessary
 	f.Add([]byte{tagList, 0, 0, 2, 8, 9, 1, 1, 3, 2, 0x80}) // a padding bit
 	f.Add([]byte{tagList, 0, 0, 2, 8, 9, 1, 1, 3, 2, 0})
+	id := []byte{1, 2, 3, 4, 5, 6, 7}
+	f.Add(slices.Concat([]byte{tagSingleOrder, 0, 0, 1, 1}, id))
+	f.Add(slices.Concat([]byte{tagPayment, 0, 0, 1, 8, 8, 1, 1, 1, 0}, id))                              // has a shorter form
+	f.Add(slices.Concat([]byte{tagPayment, 0, 0, 1, 8, 8, 1, 1, 1, partHasAfter}, id, []byte{0}))        // After is 0
+	f.Add(slices.Concat([]byte{tagPayment, 0, 0, 2, 8, 8, 1, 1, 1, 2, 0x81, 9, 5}, id, []byte{2, 2, 1})) // an offset
+	f.Add(slices.Concat([]byte{tagPayment, 0, 0, 2, 8, 8, 1, 1, 1, 2, 0x81, 9, 5}, id, []byte{2, 4, 1})) // one of no row
 	f.Fuzz(func(t *testing.T, unsigned []byte) {
 		if contents, err := DecodeUnsigned(unsigned); err == nil && !bytes.Equal(contents.AppendTo(nil), unsigned) {
 			t.Fatalf("%x decodes, but its contents encode as %x", unsigned, contents.AppendTo(nil))
@@ -42,7 +61,7 @@ func FuzzAccountKindsHaveOneEncoding(f *testing.F) {
 }
 
 func TestHedgedSignatureIsOrdinaryEd25519AndCommitsToItsContext(t *testing.T) {
-	contents := UnsignedTransaction{Kind: KindPayment, Packed: true, Outputs: []Output{{1, 5}}}
+	contents := UnsignedTransaction{Kind: KindPayment, Outputs: []Output{{1, 5}}}
 	ids := map[chain.Hash]bool{}
 	for _, input := range [][2]string{{"a", ""}, {"b", ""}, {"a", "sale 1"}, {"a", "sale 2"}, {"a", "sale 2"}} {
 		transaction, opening, err := contents.SignHedged(chain.Hash{1}, testKey, []byte(input[0]), []byte(input[1]))

@@ -387,8 +387,13 @@ func (n *testNetwork) signPayment(account, rowCount int) []byte {
 
 func (n *testNetwork) signOutputs(account int, outputs ...ledger.Output) []byte {
 	contents := ledger.UnsignedTransaction{
-		Kind: ledger.KindPayment, Packed: n.genesis.Format != chain.Format1, Account: uint32(account),
+		Kind: ledger.KindPayment, Account: uint32(account),
 		Sequence: n.sequences[account], Outputs: outputs,
+	}
+	if format := n.listRunning()[0].store.roster.Format; format == chain.Format1 {
+		contents.Encoding = ledger.EncodingSalted
+	} else if format < chain.Format5 {
+		contents.Encoding = ledger.EncodingPacked
 	}
 	n.sequences[account]++
 	transaction, err := contents.Sign(n.genesis.ID(), n.keys[account])

@@ -79,7 +79,7 @@ func (n *testNetwork) payTaggedOrders(firstTagByte byte) {
 	for account := range 3 {
 		contents := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Account: uint32(account), Sequence: n.sequences[account]}
 		for index := range byte(ledger.MaxParts) {
-			contents.Parts = append(contents.Parts, ledger.Part{Tag: ledger.OrderTag{firstTagByte, index}, RowCount: 1})
+			contents.Orders = append(contents.Orders, ledger.OrderPart{ID: ledger.OrderID{firstTagByte, index, 1}, RowCount: 1})
 			contents.Outputs = append(contents.Outputs, ledger.Output{Recipient: 9, Amount: 1})
 		}
 		n.sequences[account]++

@@ -33,7 +33,7 @@ func TestInvalidRequestsGetNoAnswer(t *testing.T) {
 		"late height":     signQuery(ledger.Query{Kind: ledger.QuerySent, End: ledger.Checkpoint{Count: 1, Height: 2}}),
 		"height 0":        signQuery(ledger.Query{Kind: ledger.QuerySent, End: ledger.Checkpoint{Count: 1}}),
 		"unknown sender":  newSubmission(f.signPayment(2, ledger.Output{Recipient: 1, Amount: 1})).Encode(),
-		"forged payment":  newSubmission(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindCancel, Packed: true}, deriveKey(1))).Encode(),
+		"forged payment":  newSubmission(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindCancel}, deriveKey(1))).Encode(),
 	} {
 		if f.sealAnswer(request) != nil {
 			t.Errorf("%s: request was answered", name)

@@ -33,9 +33,8 @@ func buildPeakBlock(b *testing.B, accountCount int) (*fixture, []byte) {
 	for height := uint64(1); ; height++ {
 		var data []byte
 		for range accountCount / 2 {
-			contents := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Packed: true, Account: drawSender(), Outputs: []ledger.Output{{Recipient: drawRecipient(), Amount: 1 + random.Uint64N(1000)}}}
-			contents.Parts = []ledger.Part{{Tag: ledger.OrderTag{byte(height), byte(len(data)), byte(len(data) >> 8)}, RowCount: 1}}
-			contents.Parts[0].ID = ledger.OrderID{byte(height), byte(len(data)), byte(len(data) >> 8), byte(len(data) >> 16)}
+			contents := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Account: drawSender(), Outputs: []ledger.Output{{Recipient: drawRecipient(), Amount: 1 + random.Uint64N(1000)}}}
+			contents.Orders = []ledger.OrderPart{{ID: ledger.OrderID{byte(height), byte(len(data)), byte(len(data) >> 8), byte(len(data) >> 16)}, RowCount: 1}}
 			if height > warmUpCount {
 				data = append(data, f.signNext(contents)...)
 				continue

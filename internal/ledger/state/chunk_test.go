@@ -19,25 +19,21 @@ func (f *fixture) buildChunks(groups ...[]ledger.Transaction) (chunks []Chunk) {
 	return chunks
 }
 
-func (f *fixture) signPacked(account uint32, outputs ...ledger.Output) ledger.Transaction {
-	return f.signNext(ledger.UnsignedTransaction{Kind: ledger.KindPayment, Packed: true, Account: account, Outputs: outputs})
-}
-
 func TestAggregatedBodyExecutesAsThePlainOne(t *testing.T) {
 	const accountCount, paymentCount = 6000, 3000
 	f, random := newFixture(t, accountCount, 1000), rand.New(rand.NewPCG(1, 2))
 	var transactions []ledger.Transaction
 	for range paymentCount {
 		output := ledger.Output{Recipient: random.Uint32N(1 << 20), Amount: 1 + random.Uint64N(1000)}
-		transactions = append(transactions, f.signPacked(random.Uint32N(accountCount), output))
+		transactions = append(transactions, f.signSingle(random.Uint32N(accountCount), output))
 	}
-	if size := len(f.buildChunks(transactions)[0].GetData()); size > 38*paymentCount {
-		t.Errorf("a payment takes %.1f bytes, expected at most 38", float64(size)/paymentCount)
+	if size := len(f.buildChunks(transactions)[0].GetData()); size > 45*paymentCount {
+		t.Errorf("a payment takes %.1f bytes, expected at most 45, of which 7 are its order ID", float64(size)/paymentCount)
 	}
 	row := ledger.Output{Recipient: 1, Amount: 2}
-	transactions = append(transactions, transactions[0], f.signPacked(7, row, row), f.signPacked(8, ledger.Output{Amount: ledger.MaxAmount}),
+	transactions = append(transactions, transactions[0], f.signPayment(7, row, row), f.signPayment(8, ledger.Output{Amount: ledger.MaxAmount}),
 		f.signNext(ledger.UnsignedTransaction{Kind: ledger.KindPayment, Account: 9, Outputs: []ledger.Output{row}}),
-		f.signNext(ledger.UnsignedTransaction{Kind: ledger.KindCancel, Packed: true, Account: 9}))
+		f.signNext(ledger.UnsignedTransaction{Kind: ledger.KindCancel, Account: 9}))
 	expected := f.executeBatches(math.MaxInt, f.checkTransactions(transactions...))
 	proposed, err := f.state.ExecuteChunks(1, f.buildChunks(transactions))
 	requireNoError(t, err)
@@ -55,7 +51,7 @@ func TestAggregatedBodyExecutesAsThePlainOne(t *testing.T) {
 
 func TestAlteredChunkNeverExecutesOtherTransactions(t *testing.T) {
 	f, row := newFixture(t, 4, 100), ledger.Output{Recipient: 1, Amount: 2}
-	data := f.buildChunks([]ledger.Transaction{f.signPacked(0, row), f.signPacked(2, row, row), f.signPacked(3, row)})[0].GetData()
+	data := f.buildChunks([]ledger.Transaction{f.signSingle(0, row), f.signPayment(2, row, row), f.signSingle(3, row)})[0].GetData()
 	for bit := range 8 * len(data) {
 		altered := bytes.Clone(data)
 		altered[bit/8] ^= 1 << (bit % 8)
@@ -86,7 +82,7 @@ func TestUnsignedOfficeTransactionIsRefusedBeforeItsExecution(t *testing.T) {
 
 func TestChunksMustBeInBlockOrder(t *testing.T) {
 	f, row := newFixture(t, 4, 100), ledger.Output{Recipient: 1, Amount: 2}
-	chunks := f.buildChunks([]ledger.Transaction{f.signPacked(0, row)}, []ledger.Transaction{f.signPacked(2, row)})
+	chunks := f.buildChunks([]ledger.Transaction{f.signPayment(0, row)}, []ledger.Transaction{f.signPayment(2, row)})
 	for name, invalid := range map[string][]Chunk{"reversed": {chunks[1], chunks[0]}, "repeated": {chunks[0], chunks[0]}} {
 		if _, err := f.state.ExecuteChunks(1, invalid); err == nil {
 			t.Errorf("%s chunks were executed", name)
@@ -97,7 +93,7 @@ func TestChunksMustBeInBlockOrder(t *testing.T) {
 func TestBuilderOmitsPaymentsOfAReplacedKey(t *testing.T) {
 	f, row := newFixture(t, 4, 100), ledger.Output{Recipient: 1, Amount: 2}
 	replacement := f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindReplaceKey, Account: 2, Keys: [][32]byte{derivePublicKey(2), derivePublicKey(9)}})
-	execution, err := f.state.ExecuteChunks(1, f.buildChunks([]ledger.Transaction{replacement}, []ledger.Transaction{f.signPacked(2, row), f.signPacked(3, row)}))
+	execution, err := f.state.ExecuteChunks(1, f.buildChunks([]ledger.Transaction{replacement}, []ledger.Transaction{f.signPayment(2, row), f.signPayment(3, row)}))
 	if err != nil || execution.TransactionCount != 2 {
 		t.Fatalf("execution is %+v with error %v, expected the replacement and the payment of account 3", execution, err)
 	}
@@ -107,7 +103,7 @@ func TestBuilderFillsItsLimit(t *testing.T) {
 	f := newFixture(t, 500, 100)
 	var transactions []ledger.Transaction
 	for account := range uint32(500) {
-		transactions = append(transactions, f.signPacked(account, ledger.Output{Recipient: account / 2, Amount: 1}))
+		transactions = append(transactions, f.signPayment(account, ledger.Output{Recipient: account / 2, Amount: 1}))
 	}
 	for _, limit := range []int{0, 40, 2000, 9000} {
 		chunk, omittedCount := f.state.NewBodyBuilder(1, 0).BuildChunk(limit, f.checkTransactions(transactions...))
@@ -119,7 +115,7 @@ func TestBuilderFillsItsLimit(t *testing.T) {
 
 func FuzzCheckChunk(f *testing.F) {
 	fixture, row := newFixture(f, 4, 100), ledger.Output{Recipient: 1, Amount: 2}
-	f.Add(fixture.buildChunks([]ledger.Transaction{fixture.signPacked(0, row), fixture.signPacked(2, row, row)})[0].GetData())
+	f.Add(fixture.buildChunks([]ledger.Transaction{fixture.signSingle(0, row), fixture.signPayment(2, row, row)})[0].GetData())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if chunk, err := checkChunk(fixture.state, data); err == nil && !bytes.Equal(chunk.GetData(), data) {
 			t.Fatal("the chunk holds other bytes")
@@ -129,13 +125,13 @@ func FuzzCheckChunk(f *testing.F) {
 
 func TestProposerAdmitsOnlyChunksThatExecuteInTheirRange(t *testing.T) {
 	f, row := newFixture(t, 6, 100), ledger.Output{Recipient: 1, Amount: 2}
-	first, second := f.signPacked(2, row), f.signPacked(3, row)
+	first, second := f.signPayment(2, row), f.signPayment(3, row)
 	replacement := f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindReplaceKey, Account: 4, Keys: [][32]byte{derivePublicKey(4), derivePublicKey(9)}})
 	proposer := f.state.NewBodyBuilder(1, 0)
 	proposer.BuildChunk(math.MaxInt, f.checkTransactions(replacement))
 	for name, transactions := range map[string][]ledger.Transaction{
-		"valid": {first, second}, "below the range": {f.signPacked(1, row)}, "above the range": {f.signPacked(5, row)},
-		"descending": {second, first}, "repeated": {first, first}, "office": {replacement}, "replaced key": {f.signPacked(4, row)},
+		"valid": {first, second}, "below the range": {f.signPayment(1, row)}, "above the range": {f.signPayment(5, row)},
+		"descending": {second, first}, "repeated": {first, first}, "office": {replacement}, "replaced key": {f.signPayment(4, row)},
 	} {
 		chunk, err := checkChunk(f.state, slices.Concat(transactions...))
 		requireNoError(t, err)

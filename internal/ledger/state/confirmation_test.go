@@ -85,7 +85,7 @@ func TestEveryBitOfAConfirmationIsVerified(t *testing.T) {
 
 func TestDifferentTransactionAtSequenceIsProven(t *testing.T) {
 	f := newFixture(t, 2, 10)
-	payment := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Packed: true, Outputs: []ledger.Output{payOne(50)}}
+	payment := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Outputs: []ledger.Output{payOne(50)}}
 	own, other := f.signUnsigned(payment), f.signUnsigned(payment)
 	f.commitBlock(other)
 	entry := f.fetchConfirmation(newSubmission(own)).Page.Sent[0]

@@ -12,13 +12,13 @@ import (
 
 func (f *fixture) signChecked(sequence uint64, check ledger.Check, knownCount uint64, tag byte, rows ...ledger.Output) ledger.Transaction {
 	return f.signUnsigned(ledger.UnsignedTransaction{
-		Kind: ledger.KindPayment, Packed: true, Sequence: sequence, Outputs: rows,
+		Kind: ledger.KindPayment, Sequence: sequence, Outputs: rows,
 		Parts: []ledger.Part{{Tag: ledger.OrderTag{tag}, RowCount: len(rows)}}, Check: check, KnownCount: uint8(knownCount),
 	})
 }
 
 func TestOrderIDPaysOneRow(t *testing.T) {
-	f, tag, id := newFixture(t, 3, 100), ledger.OrderTag{1}, ledger.OrderID{1}
+	f, tag, id := newFormatFixture(t, chain.Format4, 3, 100), ledger.OrderTag{1}, ledger.OrderID{1}
 	for sequence, step := range []struct {
 		part      ledger.Part
 		recipient uint32
@@ -61,7 +61,7 @@ func TestOrderIDConflictsWithAListThatPaidUnderItsTag(t *testing.T) {
 		{ledger.CheckListStart, 1000, ledger.OutcomeInsufficientFunds, ledger.OutcomeConfirmed},
 		{ledger.CheckRecipients, 5, ledger.OutcomeConfirmed, ledger.OutcomeConfirmed},
 	} {
-		f, row := newFixture(t, 4, 100), ledger.Output{Recipient: 3, Amount: 7}
+		f, row := newFormatFixture(t, chain.Format4, 4, 100), ledger.Output{Recipient: 3, Amount: 7}
 		f.requireOutcomes(f.signChecked(0, test.check, 0, 1, buildRows(1, 1000, 2, test.amount)...), ledger.OutcomeInsufficientFunds, test.listOutcome)
 		f.reloadSnapshot()
 		f.requireOutcomes(f.signPart(0, 1, ledger.Part{Tag: ledger.OrderTag{1}, ID: ledger.OrderID{1}}, row), test.idOutcome)
@@ -72,7 +72,7 @@ func TestOrderIDConflictsWithAListThatPaidUnderItsTag(t *testing.T) {
 
 func TestCancellationOfAnOrderIDHasPrecedence(t *testing.T) {
 	for _, isForced := range []bool{false, true} {
-		f, row := newFixture(t, 2, 100), ledger.Output{Recipient: 1, Amount: 1}
+		f, row := newFormatFixture(t, chain.Format4, 2, 100), ledger.Output{Recipient: 1, Amount: 1}
 		part := ledger.Part{ID: ledger.OrderID{1}, IsForced: isForced}
 		payment := f.signPart(0, 0, part, row)
 		part.IsCancelled = true
@@ -86,7 +86,7 @@ func TestCheckRefusesOnlyAfterAnUnknownConflictingRow(t *testing.T) {
 	const paid, refused = ledger.OutcomeConfirmed, ledger.OutcomeStaleCheck
 	// The steps cross a generation in the second run, and KnownCount wraps in the third.
 	for _, start := range []uint64{0, 188, 252} {
-		f := newFixture(t, 10, 1000)
+		f := newFormatFixture(t, chain.Format4, 10, 1000)
 		for sequence := range start {
 			f.commitBlock(f.signPart(0, sequence, ledger.Part{Tag: ledger.OrderTag{0, 1, byte(sequence)}}, buildRows(1, 1)...))
 		}
@@ -134,13 +134,13 @@ func TestFormat3ExecutesNoOrderIDAndNoCheckOfRows(t *testing.T) {
 }
 
 func TestOrderFileChangesNoConflict(t *testing.T) {
-	f, random := newFixture(t, 20, 1_000_000), rand.New(rand.NewPCG(7, 8))
+	f, random := newFormatFixture(t, chain.Format4, 20, 1_000_000), rand.New(rand.NewPCG(7, 8))
 	stored, seen := f.copyState(f.state, &testStorage{fs: vfs.NewMemory()}), map[ledger.Outcome]bool{}
 	for height := uint64(1); height <= 20; height++ {
 		var transactions []ledger.Transaction
 		for range 40 {
 			contents := ledger.UnsignedTransaction{
-				Kind: ledger.KindPayment, Packed: true, Check: ledger.Check(random.IntN(4) * random.IntN(2)),
+				Kind: ledger.KindPayment, Check: ledger.Check(random.IntN(4) * random.IntN(2)),
 				KnownCount: uint8(f.sequences[0] - random.Uint64N(60)), Sequence: f.sequences[0],
 				Outputs: []ledger.Output{{Recipient: 1 + random.Uint32N(19), Amount: 1 + random.Uint64N(2)}},
 				Parts: []ledger.Part{{
@@ -175,7 +175,7 @@ func TestRepeatedPayoutRowKeepsAReasonNotToPayCash(t *testing.T) {
 		f.requireApproval(approval{name: "week", payers: []uint32{0}, rows: buildRows(1, 75)}, ledger.OutcomeConfirmed)
 		signPart := func(sequence uint64) ledger.Transaction {
 			return f.signUnsigned(ledger.UnsignedTransaction{
-				Kind: ledger.KindPayout, Packed: true, Sequence: sequence, Payout: ledger.DerivePayoutID("week"),
+				Kind: ledger.KindPayout, Sequence: sequence, Payout: ledger.DerivePayoutID("week"),
 				Outputs: buildRows(1, 750, 1, 75, 2, 5), Parts: []ledger.Part{{RowCount: 3}},
 			})
 		}

@@ -34,7 +34,7 @@ func TestUnsignedTransactionDoesNotExtendACarriersPages(t *testing.T) {
 		carried = f.signPayment(0, payOne(1))
 		f.commitBlock(carried)
 	}
-	forged := f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindPayment, Packed: true, Outputs: []ledger.Output{payOne(1)}}, deriveKey(1))
+	forged := f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindPayment, Outputs: []ledger.Output{payOne(1)}}, deriveKey(1))
 	for _, transactions := range [][]ledger.Transaction{{carried}, {carried, forged}, {forged, carried}} {
 		submission := ledger.Submission{Transactions: transactions, HasViewKey: true, End: ledger.Checkpoint{Count: 8, Height: 8}}
 		if f.sealAnswer(submission.Encode()) != nil {

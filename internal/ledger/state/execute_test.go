@@ -41,7 +41,7 @@ func TestTransactionExecutesAtMostOnce(t *testing.T) {
 func TestSequenceNumbersExecuteOnceInAnyOrderWithinTheWindow(t *testing.T) {
 	f := newFixture(t, 2, 100)
 	signAt := func(sequence, amount uint64) ledger.Transaction {
-		return f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindPayment, Packed: true, Sequence: sequence, Outputs: []ledger.Output{{Recipient: 1, Amount: amount}}})
+		return f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindPayment, Sequence: sequence, Outputs: []ledger.Output{{Recipient: 1, Amount: amount}}})
 	}
 	f.commitBlock(signAt(ledger.WindowSize, 1), signAt(ledger.MaxSequenceJump, 32))
 	f.requireBalances(99)
@@ -63,7 +63,7 @@ func TestSequenceGapDefersLaterTransactionsInFormat1(t *testing.T) {
 func TestCancelPrecedesPaymentInOneBlock(t *testing.T) {
 	f := newFixture(t, 2, 100)
 	payment := f.signPayment(0, ledger.Output{Recipient: 1, Amount: 1})
-	executed := f.commitBlock(payment, f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindCancel, Packed: true}))
+	executed := f.commitBlock(payment, f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindCancel}))
 	if len(executed) != 1 || executed[0].Kind != ledger.KindCancel {
 		t.Fatalf("executed %+v, expected only the cancel", executed)
 	}
@@ -88,7 +88,7 @@ func TestCheckDropsUnauthorizedTransactions(t *testing.T) {
 	for name, transaction := range map[string]ledger.Transaction{
 		"other account's key":    f.signUnsigned(payment, deriveKey(1)),
 		"other chain":            otherChain,
-		"modified amount":        modifyByte(f.signUnsigned(payment), -65),
+		"modified amount":        modifyByte(f.signUnsigned(payment), -66),
 		"unknown sender":         f.signPayment(2, ledger.Output{Recipient: 1, Amount: 5}),
 		"registrar approves":     f.signUnsigned(issue, approverKeys[0], registrarKey),
 		"signer without a role":  f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindFreeze}, deriveKey(0)),

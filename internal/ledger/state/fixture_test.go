@@ -94,9 +94,14 @@ func (f *fixture) ReadBlock(height uint64) (body, results []byte, err error) {
 	return f.blocks[height-1].Body, f.blocks[height-1].Results, nil
 }
 
-// signUnsigned sets a new salt. Without keys, it uses those that the kind requires.
+// signUnsigned sets a new salt and, unless contents has another, the encoding of the next block. Without keys, it uses those that the kind requires.
 func (f *fixture) signUnsigned(contents ledger.UnsignedTransaction, keys ...ed25519.PrivateKey) ledger.Transaction {
 	f.t.Helper()
+	if format := f.state.next.protocol.Format; contents.Encoding == ledger.EncodingCurrent && format < chain.Format5 {
+		if contents.Encoding = ledger.EncodingPacked; format == chain.Format1 {
+			contents.Encoding = ledger.EncodingSalted
+		}
+	}
 	f.saltCount++
 	binary.BigEndian.PutUint64(contents.Salt[:], f.saltCount)
 	switch {
@@ -109,7 +114,7 @@ func (f *fixture) signUnsigned(contents ledger.UnsignedTransaction, keys ...ed25
 		keys = append(keys, registrarKey)
 	}
 	transaction, err := contents.Sign(f.genesis.ID(), keys...)
-	if contents.Packed {
+	if contents.Kind.GetClass() == ledger.ClassAccount && contents.Encoding != ledger.EncodingSalted {
 		transaction, _, err = contents.SignHedged(f.genesis.ID(), keys[0], contents.Salt[:], nil)
 	}
 	requireNoError(f.t, err)
@@ -124,7 +129,13 @@ func (f *fixture) signNext(contents ledger.UnsignedTransaction) ledger.Transacti
 }
 
 func (f *fixture) signPayment(sender uint32, outputs ...ledger.Output) ledger.Transaction {
-	return f.signNext(ledger.UnsignedTransaction{Kind: ledger.KindPayment, Packed: f.state.next.protocol.Format != chain.Format1, Account: sender, Outputs: outputs})
+	return f.signNext(ledger.UnsignedTransaction{Kind: ledger.KindPayment, Account: sender, Outputs: outputs})
+}
+
+// signSingle is signPayment for one row with a new order ID.
+func (f *fixture) signSingle(sender uint32, row ledger.Output) ledger.Transaction {
+	part := ledger.OrderPart{ID: ledger.OrderID(binary.LittleEndian.AppendUint64(nil, f.saltCount+1)), RowCount: 1}
+	return f.signNext(ledger.UnsignedTransaction{Kind: ledger.KindPayment, Account: sender, Outputs: []ledger.Output{row}, Orders: []ledger.OrderPart{part}})
 }
 
 func (f *fixture) checkTransactions(transactions ...ledger.Transaction) *Batch {

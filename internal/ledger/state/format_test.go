@@ -30,9 +30,12 @@ func commitSampleBlocks(f *fixture) *fixture {
 		f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindClosePayout, Payout: ledger.PayoutID{1}}),
 		f.signNext(ledger.UnsignedTransaction{Kind: ledger.KindPayout, Outputs: []ledger.Output{{Recipient: 1, Amount: 5}, {Recipient: 1, Amount: 5}}}),
 		f.signNext(ledger.UnsignedTransaction{Kind: ledger.KindCancel, Account: 1}),
-		// Only format 3 executes these. They leave an order record in each generation.
+		// Only formats 3 and 4 execute these. They leave an order record in each generation.
 		f.signPart(2, 0, ledger.Part{}, ledger.Output{Recipient: 1, Amount: 1}),
 		f.signPart(2, ledger.OrderGeneration, ledger.Part{Tag: ledger.OrderTag{1}}, ledger.Output{Recipient: 1, Amount: 1}))
+	if f.genesis.Format >= chain.Format5 {
+		f.commitBlock(f.signSingle(2, ledger.Output{Recipient: 1, Amount: 1}), f.signNext(ledger.UnsignedTransaction(newList(1, 1, 1, 1, 2).withAfter(1).withSince(1))))
+	}
 	return f
 }
 
@@ -53,11 +56,13 @@ func TestFormatsAreStable(t *testing.T) {
 
 func TestPacketCapacity(t *testing.T) {
 	available := message.MaxRequestSize - ledger.RequestOverhead
-	single := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Packed: true, Account: ledger.MaxAccounts - 1, Sequence: 1 << 20, Outputs: []ledger.Output{{Recipient: 1<<20 - 1, Amount: 1000}}}
+	single := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Account: ledger.MaxAccounts - 1, Sequence: 1 << 20, Outputs: []ledger.Output{{Recipient: 1<<20 - 1, Amount: 1000}}}
+	single.Orders = []ledger.OrderPart{{ID: ledger.OrderID{1}, RowCount: 1}}
 	list := single
-	list.Outputs = slices.Repeat(single.Outputs, 86)
-	if 5*single.ComputeSize() > available || list.ComputeSize() > available {
-		t.Fatalf("single payment has %d bytes and 86 rows have %d, with %d available", single.ComputeSize(), list.ComputeSize(), available)
+	list.Orders = []ledger.OrderPart{{ID: ledger.OrderID{1}, RowCount: 83, IsList: true}}
+	list.Outputs = slices.Repeat(single.Outputs, 83)
+	if 4*single.ComputeSize() > available || list.ComputeSize() > available {
+		t.Fatalf("single payment has %d bytes and 83 rows have %d, with %d available", single.ComputeSize(), list.ComputeSize(), available)
 	}
 }
 
@@ -132,8 +137,9 @@ func fuzzFile(f *testing.F, seed []byte, check func(t *testing.T, file []byte)) 
 
 func FuzzTransactions(f *testing.F) {
 	sample := newSampleChain(f)
-	f.Add(sample.blocks[0].Body)
-	f.Add(sample.blocks[1].Body)
+	for _, block := range sample.blocks {
+		f.Add(block.Body)
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		transactions, _ := ledger.SplitTransactions(data)
 		for _, transaction := range append(transactions, data) {

@@ -42,7 +42,7 @@ func TestOnlyAnExecutedTransactionOfAReplacedKeyIsAnswered(t *testing.T) {
 	f.commitBlock(f.signUnsigned(ledger.UnsignedTransaction{
 		Kind: ledger.KindReplaceKey, Keys: [][32]byte{derivePublicKey(0), derivePublicKey(9)},
 	}))
-	f.commitBlock(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindCancel, Packed: true, Sequence: 1}, deriveKey(9)))
+	f.commitBlock(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindCancel, Sequence: 1}, deriveKey(9)))
 	for range maxSentLogCount {
 		f.commitBlock(f.signPayment(1, row))
 	}
@@ -66,7 +66,7 @@ func TestPagesOfAnExpiredCodeReachTheEntryThatProvesIt(t *testing.T) {
 	for _, entriesPerBlock := range []uint64{1, 5} {
 		f := newFixture(t, 2, 10)
 		signCancel := func(sequence uint64) ledger.Transaction {
-			return f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindCancel, Packed: true, Sequence: sequence})
+			return f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindCancel, Sequence: sequence})
 		}
 		f.commitBlock(signCancel(0), signCancel(1))
 		for count := range uint64(40) {
@@ -98,7 +98,7 @@ func TestKnownIssueOldCodeOfAReplacedKeyGetsNoAnswer(t *testing.T) {
 		Kind: ledger.KindReplaceKey, Keys: [][32]byte{derivePublicKey(0), derivePublicKey(9)},
 	}))
 	for sequence := uint64(1); sequence <= maxSentLogCount; sequence++ {
-		f.commitBlock(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindCancel, Packed: true, Sequence: sequence}, deriveKey(9)))
+		f.commitBlock(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindCancel, Sequence: sequence}, deriveKey(9)))
 	}
 	var violation error
 	if f.sealAnswer(newSubmission(executed).Encode()) == nil {

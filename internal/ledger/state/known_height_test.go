@@ -95,7 +95,7 @@ func TestOpenIssueOfFormat3KeepsItsResultAcrossTheUpgrade(t *testing.T) {
 		f.commitBlock()
 	}
 	for _, slot := range []uint64{11, 300} {
-		f.setParent(slot, chain.Protocol{FormatHeight: 4})
+		f.setParent(slot, chain.Protocol{FormatHeight: 4, Format4Height: 4})
 		f.commitBlock()
 		f.reloadSnapshot()
 	}

@@ -10,7 +10,7 @@ import (
 func (f *fixture) signListStart(sequence, knownCount uint64, part ledger.Part, rows ...ledger.Output) ledger.Transaction {
 	part.RowCount = len(rows)
 	return f.signUnsigned(ledger.UnsignedTransaction{
-		Kind: ledger.KindPayment, Packed: true, Sequence: sequence, Outputs: rows, Parts: []ledger.Part{part},
+		Kind: ledger.KindPayment, Sequence: sequence, Outputs: rows, Parts: []ledger.Part{part},
 		Check: ledger.CheckListStart, KnownCount: uint8(knownCount),
 	})
 }
@@ -18,7 +18,7 @@ func (f *fixture) signListStart(sequence, knownCount uint64, part ledger.Part, r
 func TestListStartIsRefusedOnlyAfterAnUnknownList(t *testing.T) {
 	// The second length makes KnownCount wrap.
 	for _, start := range []uint64{0, 254} {
-		f, row := newFixture(t, 3, 1000), ledger.Output{Recipient: 1, Amount: 1}
+		f, row := newFormatFixture(t, chain.Format4, 3, 1000), ledger.Output{Recipient: 1, Amount: 1}
 		for sequence := range start {
 			f.commitBlock(f.signPart(0, sequence, ledger.Part{Tag: ledger.OrderTag{9, byte(sequence)}}, row))
 		}
@@ -35,7 +35,7 @@ func TestListStartIsRefusedOnlyAfterAnUnknownList(t *testing.T) {
 }
 
 func TestOneOfTwoListStartsInABlockIsRefused(t *testing.T) {
-	f, row := newFixture(t, 2, 100), ledger.Output{Recipient: 1, Amount: 1}
+	f, row := newFormatFixture(t, chain.Format4, 2, 100), ledger.Output{Recipient: 1, Amount: 1}
 	executed := f.commitBlock(
 		f.signListStart(0, 0, ledger.Part{}, row), f.signListStart(1, 0, ledger.Part{Tag: ledger.OrderTag{1}}, row),
 		f.signPart(0, 2, ledger.Part{Tag: ledger.OrderTag{2}}, row))
@@ -47,15 +47,15 @@ func TestOneOfTwoListStartsInABlockIsRefused(t *testing.T) {
 }
 
 func TestListOfAnEarlierReleaseCountsAsAListStart(t *testing.T) {
-	f, row := newFixture(t, 2, 100), ledger.Output{Recipient: 1, Amount: 1}
+	f, row := newFormatFixture(t, chain.Format4, 2, 100), ledger.Output{Recipient: 1, Amount: 1}
 	f.commitBlock(f.signUnsigned(ledger.UnsignedTransaction{
-		Kind: ledger.KindPayment, Packed: true, Outputs: []ledger.Output{row, row},
+		Kind: ledger.KindPayment, Outputs: []ledger.Output{row, row},
 	}))
 	f.requireOutcomes(f.signListStart(1, 0, ledger.Part{}, row), ledger.OutcomeStaleCheck)
 }
 
 func TestCancelledListStartHasPrecedence(t *testing.T) {
-	f, row := newFixture(t, 2, 100), ledger.Output{Recipient: 1, Amount: 1}
+	f, row := newFormatFixture(t, chain.Format4, 2, 100), ledger.Output{Recipient: 1, Amount: 1}
 	start := f.signListStart(0, 0, ledger.Part{}, row, row)
 	executed := f.commitBlock(start, f.signListStart(0, 0, ledger.Part{IsCancelled: true}, row, row))
 	if len(executed) != 1 || executed[0].Outcomes[0] != ledger.OutcomeCancelled {
@@ -66,7 +66,7 @@ func TestCancelledListStartHasPrecedence(t *testing.T) {
 // The first list has the lowest open sequence number, and the second the highest that the guarantee covers.
 func TestListRecordSurvivesSnapshotsAndGenerations(t *testing.T) {
 	for _, end := range []uint64{191, 192, 254, 255, 256} {
-		f, row := newFixture(t, 2, 100), ledger.Output{Recipient: 1, Amount: 1}
+		f, row := newFormatFixture(t, chain.Format4, 2, 100), ledger.Output{Recipient: 1, Amount: 1}
 		f.commitBlock(f.signPart(0, end-1, ledger.Part{}, row))
 		first, second := ledger.Part{Tag: ledger.OrderTag{1}}, ledger.Part{Tag: ledger.OrderTag{2}}
 		f.requireOutcomes(f.signListStart(end-ledger.WindowSize, 1, first, row), ledger.OutcomeConfirmed)
@@ -79,7 +79,7 @@ func TestListRecordSurvivesSnapshotsAndGenerations(t *testing.T) {
 
 func TestFormat2ExecutesNoListStartAndRecordsNoList(t *testing.T) {
 	f, row := newFormatFixture(t, chain.Format2, 2, 100), ledger.Output{Recipient: 1, Amount: 1}
-	executed := f.commitBlock(f.signPacked(0, row, row), f.signListStart(1, 1, ledger.Part{}, row))
+	executed := f.commitBlock(f.signPayment(0, row, row), f.signListStart(1, 1, ledger.Part{}, row))
 	if len(executed) != 1 || len(f.state.orders.pages) != 0 {
 		t.Errorf("%d transactions executed and %d order pages exist, expected 1 and 0", len(executed), len(f.state.orders.pages))
 	}

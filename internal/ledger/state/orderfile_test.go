@@ -24,7 +24,7 @@ func (f *fixture) drawTaggedBlock(random *rand.Rand) (transactions []ledger.Tran
 		sender, _ := f.state.GetAccount(account)
 		for range random.IntN(60) {
 			f.sequences[account] += 1 + random.Uint64N(100)/99*random.Uint64N(300)
-			contents := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Packed: true, Account: account, Sequence: f.sequences[account]}
+			contents := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Account: account, Sequence: f.sequences[account]}
 			if random.IntN(30) == 0 {
 				contents.Check, contents.KnownCount = ledger.CheckListStart, uint8(sender.Sent.Count-random.Uint64N(60))
 			}
@@ -109,11 +109,13 @@ func TestFailedOrderFileGivesNoResult(t *testing.T) {
 		},
 	} {
 		f, random, fs := newFixture(t, 70, 1_000_000), rand.New(rand.NewPCG(5, 6)), vfs.NewMemory()
-		f.commitBlock(f.drawTaggedBlock(random)...)
+		for range 3 {
+			f.commitBlock(f.drawOrderBlock(random)...)
+		}
 		storage := &testStorage{fs: fs}
 		stored := f.copyState(f.state, storage)
 		injectFault(stored, fs)
-		_, err := stored.ReplayStored(2, f.executeBatches(testMaxBodyBytes, f.checkTransactions(f.drawTaggedBlock(random)...)).Body)
+		_, err := stored.ReplayStored(4, f.executeBatches(testMaxBodyBytes, f.checkTransactions(f.drawOrderBlock(random)...)).Body)
 		if snapshotError := stored.WriteSnapshot(io.Discard); err == nil || snapshotError == nil || storage.failure == nil {
 			t.Errorf("%s: execution, snapshot and storage have the errors %v, %v and %v", name, err, snapshotError, storage.failure)
 		}
@@ -135,12 +137,16 @@ func TestMemoryDoesNotGrowWithOrderRecords(t *testing.T) {
 	f, random := newFixture(t, accountCount, 1), rand.NewChaCha8([32]byte{})
 	f.state.SetStorage(&testStorage{fs: fs})
 	for account := range uint32(accountCount) {
-		records := make(recordList, ledger.OrderGeneration*recordSize)
+		const entrySize = 16
+		records := make(recordList, ledger.RememberedCount*entrySize)
 		if account < fullCount {
 			records = slices.Repeat(records, ledger.MaxParts)
 		}
 		for generationIndex := range 2 {
 			_, _ = random.Read(records)
+			for entry := range slices.Chunk(records, entrySize) {
+				entry[orderIDSize] = byte(entrySize - orderIDSize - 1)
+			}
 			f.state.orders.appendRecords(account, generationIndex, records)
 		}
 	}
@@ -158,7 +164,7 @@ func TestMemoryDoesNotGrowWithOrderRecords(t *testing.T) {
 	}
 	falsePositiveCount := 0
 	for account := uint32(fullCount); account < accountCount; account++ {
-		if loaded.orders.getLog(account).generations[olderGeneration].stored.filter.mayContain(orderRecord(random.Uint64()) * recordStep) {
+		if loaded.orders.getLog(account).generations[olderGeneration].stored.filter.mayContain(random.Uint64() >> 8) {
 			falsePositiveCount++
 		}
 	}

@@ -99,7 +99,7 @@ func (e *executor) executeOrders() {
 			}
 		}
 		if recorded := matches.rows[firstRecorded:]; len(recorded) > 0 {
-			startsList := part.IsList && part.After == 0 && !slices.Contains(matches.recordedIDs, part.ID)
+			startsList := part.IsList && part.After == 0 && !part.IsContinuation && !slices.Contains(matches.recordedIDs, part.ID)
 			matches.noteEntry(part.ID, startsList)
 			e.entryBody = appendOrderBody(e.entryBody[:0], startsList, recorded)
 			e.addEntry(edit, part.ID, e.entryBody)

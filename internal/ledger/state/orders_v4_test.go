@@ -13,7 +13,7 @@ import (
 func (f *fixture) signPart(account uint32, sequence uint64, part ledger.Part, rows ...ledger.Output) ledger.Transaction {
 	part.RowCount = len(rows)
 	return f.signUnsigned(ledger.UnsignedTransaction{
-		Kind: ledger.KindPayment, Packed: true, Account: account, Sequence: sequence, Outputs: rows, Parts: []ledger.Part{part},
+		Kind: ledger.KindPayment, Encoding: ledger.EncodingPacked, Account: account, Sequence: sequence, Outputs: rows, Parts: []ledger.Part{part},
 	})
 }
 
@@ -26,7 +26,7 @@ func (f *fixture) countRecords(account uint32) (counts [2]int) {
 }
 
 func TestRepeatedPartGetsEachRowsEarlierResult(t *testing.T) {
-	f, part := newFixture(t, 3, 100), ledger.Part{Tag: ledger.OrderTag{1}}
+	f, part := newFormatFixture(t, chain.Format4, 3, 100), ledger.Part{Tag: ledger.OrderTag{1}}
 	var rows []ledger.Output
 	var first, repeated []ledger.Outcome
 	for index := range 17 {
@@ -46,10 +46,10 @@ func TestRepeatedPartGetsEachRowsEarlierResult(t *testing.T) {
 }
 
 func TestCancelledPartIsNeverPaidAndHasPrecedenceInItsBlock(t *testing.T) {
-	f, row := newFixture(t, 2, 100), ledger.Output{Recipient: 1, Amount: 5}
+	f, row := newFormatFixture(t, chain.Format4, 2, 100), ledger.Output{Recipient: 1, Amount: 5}
 	f.commitBlock(f.signPart(0, 0, ledger.Part{}, row), f.signPart(0, 0, ledger.Part{IsCancelled: true}, row))
 	f.requireOutcomes(f.signUnsigned(ledger.UnsignedTransaction{
-		Kind: ledger.KindPayment, Packed: true, Sequence: 1, Outputs: []ledger.Output{row, row, row},
+		Kind: ledger.KindPayment, Sequence: 1, Outputs: []ledger.Output{row, row, row},
 		Parts: []ledger.Part{{RowCount: 1}, {Tag: ledger.OrderTag{1}, RowCount: 1}, {Tag: ledger.OrderTag{1}, RowCount: 1}},
 	}), ledger.OutcomeCancelled, ledger.OutcomeConfirmed, ledger.OutcomePaidBefore)
 }
@@ -63,7 +63,7 @@ func TestFormat2ExecutesNoTransactionWithParts(t *testing.T) {
 
 // Each repeat executes as late as its sequence number allows, for every alignment with the generations.
 func TestPartIsRecognisedAcrossOrderSpanAndMemoryIsBounded(t *testing.T) {
-	f, row := newFixture(t, ledger.OrderGeneration+1, 1000), ledger.Output{Recipient: ledger.OrderGeneration, Amount: 1}
+	f, row := newFormatFixture(t, chain.Format4, ledger.OrderGeneration+1, 1000), ledger.Output{Recipient: ledger.OrderGeneration, Amount: 1}
 	commitForEachAccount := func(distance uint64, tag byte, expected ledger.Outcome) {
 		var transactions []ledger.Transaction
 		for account := range uint32(ledger.OrderGeneration) {
@@ -89,7 +89,7 @@ func TestPartIsRecognisedAcrossOrderSpanAndMemoryIsBounded(t *testing.T) {
 
 func TestOrderRecordsSurviveSectionsSnapshotsAndAbandonedExecutions(t *testing.T) {
 	const accountCount = 150
-	f, random := newFixture(t, accountCount, 1000), rand.New(rand.NewPCG(1, 1))
+	f, random := newFormatFixture(t, chain.Format4, accountCount, 1000), rand.New(rand.NewPCG(1, 1))
 	drawBlock := func() (transactions []ledger.Transaction) {
 		for range 60 {
 			account, part := random.Uint32N(8)*20, ledger.Part{Tag: ledger.OrderTag{byte(random.IntN(40))}, IsCancelled: random.IntN(9) == 0}
@@ -97,7 +97,7 @@ func TestOrderRecordsSurviveSectionsSnapshotsAndAbandonedExecutions(t *testing.T
 			rows := slices.Repeat([]ledger.Output{{Recipient: 1, Amount: 1}}, 1+random.IntN(2)*9)
 			transactions = append(transactions, f.signPart(account, f.sequences[account], part, rows...))
 		}
-		return append(transactions, f.signPacked(7, ledger.Output{Recipient: 1, Amount: 1}))
+		return append(transactions, f.signPayment(7, ledger.Output{Recipient: 1, Amount: 1}))
 	}
 	for height := uint64(1); height <= 12; height++ {
 		restored, err := DecodeSnapshot(f.genesis, f.state.EncodeSnapshot())
@@ -123,7 +123,7 @@ func TestOrderRecordsSurviveSectionsSnapshotsAndAbandonedExecutions(t *testing.T
 }
 
 func TestReceivedChainListsReversalsAndMarksPayoutRows(t *testing.T) {
-	f, row := newFixture(t, 2, 100), ledger.Output{Recipient: 1, Amount: 5}
+	f, row := newFormatFixture(t, chain.Format4, 2, 100), ledger.Output{Recipient: 1, Amount: 5}
 	f.commitBlock(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindApprovePayout, Payers: []uint32{0}, Outputs: []ledger.Output{row}}))
 	f.commitBlock(f.signNext(ledger.UnsignedTransaction{Kind: ledger.KindPayout, Outputs: []ledger.Output{row}}))
 	f.commitBlock(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindReversePayout, ExpirySlot: 9, Account: 1, Outputs: []ledger.Output{{Amount: 5}}}))
@@ -135,12 +135,12 @@ func TestReceivedChainListsReversalsAndMarksPayoutRows(t *testing.T) {
 
 // A copy that showed the row as rejected would have its user pay it in cash.
 func TestRepeatedRowThatAnotherPayerPaidIsNotCalledRejected(t *testing.T) {
-	f, rows := newFixture(t, 5, 100), buildRows(2, 5, 3, 5, 4, 5)
+	f, rows := newFormatFixture(t, chain.Format4, 5, 100), buildRows(2, 5, 3, 5, 4, 5)
 	f.requireApproval(approval{name: "week", payers: []uint32{0, 1}, rows: rows[:2]}, ledger.OutcomeConfirmed)
 	f.requireOutcomes(f.signRelease("week", 1, 2, 5), ledger.OutcomeConfirmed)
 	signList := func(sequence uint64) ledger.Transaction {
 		return f.signUnsigned(ledger.UnsignedTransaction{
-			Kind: ledger.KindPayout, Packed: true, Sequence: sequence, Payout: ledger.DerivePayoutID("week"),
+			Kind: ledger.KindPayout, Sequence: sequence, Payout: ledger.DerivePayoutID("week"),
 			Outputs: rows, Parts: []ledger.Part{{RowCount: len(rows)}},
 		})
 	}

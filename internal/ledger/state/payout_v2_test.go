@@ -35,6 +35,7 @@ func TestFormat2PayoutsKeepTheirRoots(t *testing.T) {
 			}
 			switch current := f.state.GetSystem().Payouts[contents.Payout]; contents.Kind {
 			case ledger.KindPayout, ledger.KindPayment:
+				contents.Encoding = ledger.EncodingSalted
 				transactions = append(transactions, f.signNext(contents))
 				continue
 			case ledger.KindReversePayout:

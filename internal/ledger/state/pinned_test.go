@@ -39,7 +39,7 @@ func TestLargeBlocksKeepTheirRootsAndResults(t *testing.T) {
 				for row := range outputs {
 					outputs[row] = ledger.Output{Recipient: drawRecipient(), Amount: 1 + random.Uint64N(1000)}
 				}
-				transactions = append(transactions, f.signPacked(drawSender(), outputs...))
+				transactions = append(transactions, f.signPayment(drawSender(), outputs...))
 			}
 			body := f.executeBatches(testMaxBodyBytes, f.checkTransactions(transactions...)).Body
 			execution, err := f.state.ExecuteChunks(uint64(block+1), f.splitBody(body, chunkLength))

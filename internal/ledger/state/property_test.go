@@ -9,6 +9,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
@@ -30,15 +31,13 @@ func drawTransaction(t *rapid.T, f *fixture) ledger.Transaction {
 	if contents.Kind.GetClass() == ledger.ClassOffice {
 		return f.signUnsigned(contents)
 	}
-	contents.Packed = rapid.Bool().Draw(t, "packed")
-	if contents.Packed && contents.Kind != ledger.KindCancel && rapid.Bool().Draw(t, "hasParts") {
-		contents.Parts = []ledger.Part{{RowCount: len(contents.Outputs), IsCancelled: rapid.IntRange(0, 4).Draw(t, "cancel") == 0}}
-		if contents.Kind == ledger.KindPayment {
-			contents.Check, contents.KnownCount = ledger.Check(rapid.IntRange(0, 3).Draw(t, "check")), uint8(contents.Sequence)
+	if contents.Kind != ledger.KindCancel && f.genesis.Format >= chain.Format5 && rapid.Bool().Draw(t, "hasOrder") {
+		part := ledger.OrderPart{
+			ID: ledger.OrderID{rapid.ByteRange(1, 4).Draw(t, "orderID")}, RowCount: len(contents.Outputs),
+			IsCancelled: rapid.IntRange(0, 4).Draw(t, "cancel") == 0, After: rapid.Uint64Max(3).Draw(t, "after"),
 		}
-		if contents.Kind == ledger.KindPayment && len(contents.Outputs) == 1 {
-			contents.Parts[0].ID[0] = byte(rapid.IntRange(0, 3).Draw(t, "orderID"))
-		}
+		part.IsList = part.RowCount > 1 || rapid.Bool().Draw(t, "isList")
+		contents.Orders, contents.HasSince = []ledger.OrderPart{part}, rapid.Bool().Draw(t, "hasSince")
 	}
 	return f.signUnsigned(contents, deriveKey(findKeyIndex(account.Key)))
 }
@@ -80,10 +79,6 @@ func (m *model) applyTransaction(t *rapid.T, height uint64, executed ledger.Exec
 		}
 		m.balances[number] -= amount
 	}
-	var rowParts []ledger.Part
-	for _, part := range executed.Parts {
-		rowParts = append(rowParts, slices.Repeat([]ledger.Part{part}, part.RowCount)...)
-	}
 	for row, output := range executed.Outputs {
 		switch {
 		case executed.Outcomes[row] != ledger.OutcomeConfirmed || executed.Kind == ledger.KindApprovePayout:
@@ -104,8 +99,8 @@ func (m *model) applyTransaction(t *rapid.T, height uint64, executed ledger.Exec
 		entry := ledger.ReceivedEntry{
 			Height: height, Sender: sender, Sequence: executed.Sequence, Amount: output.Amount, IsPayout: executed.Kind == ledger.KindPayout,
 		}
-		if len(rowParts) > 0 {
-			entry.OrderID = rowParts[row].ID
+		if len(executed.Orders) > 0 && !executed.Orders[0].IsList && executed.Kind == ledger.KindPayment {
+			entry.OrderID = executed.Orders[0].ID
 		}
 		m.addReceived(output.Recipient, entry)
 	}

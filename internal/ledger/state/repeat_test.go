@@ -96,14 +96,14 @@ func TestSupersededListOfAnOldPayoutPaysNoRow(t *testing.T) {
 	f.requireOutcomes(f.signRelease("week", 0, 1, 5, 2, 6), confirmed, confirmed)
 	superseded := buildRows(1, 5, 2, 60, 3, 1)
 	f.requireOutcomes(f.signPayment(0, superseded...), rejected, rejected, confirmed)
-	f.requireOutcomes(f.signPart(0, 2, ledger.Part{}, superseded...), rejected, rejected, confirmed)
+	f.requireOrder(newList(1, 1, 5, 2, 60, 3, 1), rejected, rejected, confirmed)
 	// These are two payments that the wallet has merged.
-	f.requireOutcomes(f.signUnsigned(ledger.UnsignedTransaction{
-		Kind: ledger.KindPayment, Packed: true, Sequence: 3, Outputs: buildRows(1, 5, 2, 3),
-		Parts: []ledger.Part{{RowCount: 1}, {RowCount: 1}},
-	}), rejected, confirmed)
+	f.requireOrder(testOrder{
+		Kind: ledger.KindPayment, Outputs: buildRows(1, 5, 2, 3),
+		Orders: []ledger.OrderPart{{ID: ledger.OrderID{2}, RowCount: 1}, {ID: ledger.OrderID{3}, RowCount: 1}},
+	}, rejected, confirmed)
 	// This list has no row of the payout.
-	f.requireOutcomes(f.signPart(0, 4, ledger.Part{}, buildRows(1, 1, 2, 1)...), confirmed, confirmed)
+	f.requireOrder(newList(4, 1, 1, 2, 1), confirmed, confirmed)
 }
 
 // Two clerks repeat the first week. Between their approvals, a correction adds the row of another payout to that week.

@@ -21,6 +21,11 @@ func (f *fixture) commitOptionalState() {
 		f.requireApproval(funded, ledger.OutcomeConfirmed)
 		f.requireOutcomes(f.signRelease("funded", 1, 0, 5), ledger.OutcomeConfirmed)
 		f.commitBlock(f.signApproval(approval{name: "draft", source: 3, payers: []uint32{1}, rows: buildRows(0, 1, 2, 2)})[0])
+	}
+	if f.state.next.protocol.Format >= chain.Format5 {
+		f.commitCancels(ledger.RememberedCount)
+		f.commitBlock(f.signSingle(0, ledger.Output{Recipient: 1, Amount: 1}))
+	} else if f.genesis.Format >= chain.Format3 {
 		for index, sequence := range []uint64{100, ledger.OrderGeneration, ledger.OrderGeneration + 1} {
 			part := ledger.Part{Tag: ledger.OrderTag{byte(index)}, IsCancelled: index == 2}
 			f.commitBlock(f.signPart(2, sequence, part, buildRows(1, 1)...))

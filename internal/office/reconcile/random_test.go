@@ -35,7 +35,7 @@ type randomChain struct {
 func (c *randomChain) submit(contents ledger.UnsignedTransaction) {
 	signers := []any{"approver-1", "approver-2"}
 	if contents.Kind.GetClass() == ledger.ClassAccount {
-		signers, contents.Packed, contents.Sequence = []any{contents.Account}, true, c.sequences[contents.Account]
+		signers, contents.Sequence = []any{contents.Account}, c.sequences[contents.Account]
 		c.sequences[contents.Account]++
 	} else if contents.Kind.CountSigners() == 1 {
 		signers = []any{"registrar"}
