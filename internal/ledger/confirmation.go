@@ -19,7 +19,8 @@ type Confirmation struct {
 	// Proof is nil if the submission had an End. Page ends there, or else at Proof.Sent.
 	Proof *AccountProof
 	Page  Page
-	// Bit i of Omitted is the exit's word that the sequence number of submitted transaction i is closed and not in Page.
+	// Bit i of Omitted is the exit's word that submitted transaction i can no longer execute, and that its sequence number
+	// is not in Page.
 	Omitted uint8
 	// SealedKey is set if the owner lacks the view key and there is room.
 	SealedKey *SealedViewKey

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/bilvana/mixledger/internal/base/parallel"
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/crypto/curve"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
@@ -211,7 +212,8 @@ func (r *reply) planConfirmation(source stateReader, logs []*sentLog, scratch []
 	confirmation.Page = buildRecentPage(logs, r.request, account.Sent, computeRoom()-pageReserve)
 	for index, sequence := range r.request.Sequences {
 		hasSequence := func(entry ledger.SentEntry) bool { return entry.Sequence == sequence }
-		if !account.Sequences.IsOpen(sequence) && !slices.ContainsFunc(confirmation.Page.Sent, hasSequence) {
+		isClosed := !account.Sequences.IsOpen(sequence) || source.getSummary().Format >= chain.Format5 && !submission.Transactions[index].IsCurrent()
+		if isClosed && !slices.ContainsFunc(confirmation.Page.Sent, hasSequence) {
 			confirmation.Omitted |= 1 << index
 		}
 	}

@@ -209,8 +209,8 @@ func TestUpgradeVoidsEarlierTransactionsAndForgetsTheirIDs(t *testing.T) {
 		if _, err := f.state.Replay(3, pending); err == nil {
 			t.Errorf("a block of format 5 may hold a transaction of format %d", format)
 		}
-		if confirmation := f.fetchConfirmation(newSubmission(pending)); confirmation.Proof.Sent.Count != 1 {
-			t.Errorf("format %d: the answer to the void transaction has %d sent entries, expected 1", format, confirmation.Proof.Sent.Count)
+		if confirmation := f.fetchConfirmation(newSubmission(pending)); confirmation.Proof.Sent.Count != 1 || confirmation.Omitted != 1 {
+			t.Errorf("format %d: the answer to the void transaction is %+v, expected 1 sent entry and Omitted", format, confirmation)
 		}
 		if restored := f.copyState(f.state, nil); restored.GetSummary() != f.state.GetSummary() {
 			t.Errorf("format %d: the snapshot after the upgrade has %+v, expected %+v", format, restored.GetSummary(), f.state.GetSummary())
