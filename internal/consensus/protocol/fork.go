@@ -52,19 +52,16 @@ type ResumedChain struct {
 	RestartBlock  chain.Hash
 }
 
-// appendTrailer appends nothing for the zero value, so it must end the message.
-func (c ResumedChain) appendTrailer(buffer []byte) []byte {
-	if c.RestartHeight == 0 {
+func (c ResumedChain) appendTo(buffer []byte) []byte {
+	if buffer = binary.AppendUvarint(buffer, c.RestartHeight); c.RestartHeight == 0 {
 		return buffer
 	}
-	return append(binary.AppendUvarint(buffer, c.RestartHeight), c.RestartBlock[:]...)
+	return append(buffer, c.RestartBlock[:]...)
 }
 
-func readResumedTrailer(reader *wire.Reader) (c ResumedChain) {
-	if reader.Len() > 0 {
-		if c = (ResumedChain{reader.Bounded(maxHeight), chain.ReadHash(reader)}); c.RestartHeight == 0 {
-			reader.Fail("resumed chain has restart height 0")
-		}
+func readResumedChain(reader *wire.Reader) (c ResumedChain) {
+	if c.RestartHeight = reader.Bounded(maxHeight); c.RestartHeight > 0 {
+		c.RestartBlock = chain.ReadHash(reader)
 	}
 	return c
 }

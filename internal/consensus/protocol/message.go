@@ -1,9 +1,6 @@
 // Package protocol defines the messages that replicas exchange. The link
 // authenticates the sender, so only data that a third party forwards is signed.
 // docs/protocol/consensus.md specifies the encodings.
-//
-// During an upgrade, validators exchange Status, Probe and ProbeReply with the previous release, which refuses further
-// bytes. So later fields form a trailer that is omitted if they are zero, and they are zero below chain.CurrentFormat.
 package protocol
 
 import (

@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"bytes"
-	"encoding/hex"
 	"reflect"
 	"testing"
 	"time"
@@ -81,20 +80,4 @@ func FuzzDecode(f *testing.F) {
 			t.Fatalf("%T has two encodings", message)
 		}
 	})
-}
-
-func TestMessagesWithoutATrailerHaveTheEncodingOfThePreviousRelease(t *testing.T) {
-	for _, c := range []struct {
-		message  Message
-		expected string
-	}{
-		{&Status{Position: Position{Height: 5}, Snapshot: SnapshotOffer{Height: 4, Size: 3, RosterEpoch: 2}, UnixMilliseconds: 1}, "0a050000000004030000000200000000000000000001"},
-		{&Probe{Nonce: 9, RosterEpoch: 2, Signed: chain.Vote{Height: 5}}, "0b000000000000000900000002050000000000"},
-		{&ProbeReply{Nonce: 9, Height: 4, Horizon: 5, Disk: DiskTrusted}, "0c00000000000000090405030000"},
-	} {
-		encoded := Encode(c.message)
-		if _, err := Decode(encoded); err != nil || hex.EncodeToString(encoded) != c.expected {
-			t.Errorf("%T encodes to %x and decodes with error %v, expected %s", c.message, encoded, err, c.expected)
-		}
-	}
 }

@@ -40,13 +40,13 @@ func (*Probe) GetKind() Kind { return KindProbe }
 func (p *Probe) appendTo(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(buffer, p.Nonce), p.RosterEpoch)
 	buffer = appendInteger(binary.BigEndian.AppendUint32(binary.AppendUvarint(buffer, p.Signed.Height), p.Signed.Round), int(p.Signed.Type))
-	return p.Resumed.appendTrailer(buffer)
+	return p.Resumed.appendTo(buffer)
 }
 
 func (p *Probe) readFrom(reader *wire.Reader) {
 	*p = Probe{reader.Uint64(), reader.Uint32(), chain.Vote{
 		Height: reader.Bounded(maxHeight), Round: reader.Uint32(), Type: chain.VoteType(readInteger(reader, int(chain.Precommit))),
-	}, readResumedTrailer(reader)}
+	}, readResumedChain(reader)}
 }
 
 // SignerKey is the vote key of one signer of a witness.
@@ -89,10 +89,7 @@ func (*ProbeReply) GetKind() Kind { return KindProbeReply }
 func (p *ProbeReply) appendTo(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(binary.BigEndian.AppendUint64(buffer, p.Nonce), p.Height)
 	buffer = appendInteger(binary.AppendUvarint(buffer, p.Horizon), int(p.Disk))
-	if buffer = wire.AppendList(AppendOptionalCertificate(buffer, p.Witness), p.Keys); !p.HasReachedThird {
-		return buffer
-	}
-	return wire.AppendBool(buffer, true)
+	return wire.AppendBool(wire.AppendList(AppendOptionalCertificate(buffer, p.Witness), p.Keys), p.HasReachedThird)
 }
 
 func (p *ProbeReply) readFrom(reader *wire.Reader) {
@@ -100,8 +97,6 @@ func (p *ProbeReply) readFrom(reader *wire.Reader) {
 		Nonce: reader.Uint64(), Height: reader.Bounded(maxHeight), Horizon: reader.Bounded(maxHeight),
 		Disk:    DiskState(readInteger(reader, int(DiskTrusted))),
 		Witness: ReadOptionalCertificate(reader), Keys: wire.ReadList(reader, chain.MaxValidators, readSignerKey),
-	}
-	if p.HasReachedThird = reader.Len() > 0; p.HasReachedThird && !reader.Bool() {
-		reader.Fail("probe reply has an empty trailer")
+		HasReachedThird: reader.Bool(),
 	}
 }

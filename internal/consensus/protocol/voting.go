@@ -118,29 +118,20 @@ func (s *Status) appendTo(buffer []byte) []byte {
 	buffer = appendInteger(s.appendPosition(buffer), int(s.Step))
 	buffer = wire.AppendBool(wire.AppendBool(buffer, s.Voting), s.Reply)
 	buffer = appendInteger(binary.AppendUvarint(buffer, s.Snapshot.Height), s.Snapshot.Size)
-	buffer = binary.BigEndian.AppendUint32(buffer, s.Snapshot.RosterEpoch)
+	buffer = append(binary.BigEndian.AppendUint32(buffer, s.Snapshot.RosterEpoch), s.Snapshot.ContentHash[:]...)
 	buffer = wire.AppendList(wire.AppendList(buffer, s.Votes), s.Certificates)
-	if buffer = binary.BigEndian.AppendUint64(buffer, uint64(s.UnixMilliseconds)); !s.hasTrailer() {
-		return buffer
-	}
-	return s.Resumed.appendTrailer(append(buffer, s.Snapshot.ContentHash[:]...))
-}
-
-func (s *Status) hasTrailer() bool {
-	return s.Snapshot.ContentHash != chain.Hash{} || s.Resumed.RestartHeight > 0
+	return s.Resumed.appendTo(binary.BigEndian.AppendUint64(buffer, uint64(s.UnixMilliseconds)))
 }
 
 func (s *Status) readFrom(reader *wire.Reader) {
 	*s = Status{
 		Position: readPosition(reader), Step: tendermint.Step(readInteger(reader, int(tendermint.StepPrecommit))),
 		Voting: reader.Bool(), Reply: reader.Bool(),
-		Snapshot:     SnapshotOffer{Height: reader.Bounded(maxHeight), Size: readInteger(reader, MaxSnapshotSize), RosterEpoch: reader.Uint32()},
-		Votes:        wire.ReadList(reader, maxStatusVotes, readVote),
-		Certificates: wire.ReadList(reader, maxStatusCertificates, readCertificate),
-	}
-	if s.UnixMilliseconds = int64(reader.Uint64()); reader.Len() > 0 {
-		if s.Snapshot.ContentHash, s.Resumed = chain.ReadHash(reader), readResumedTrailer(reader); !s.hasTrailer() {
-			reader.Fail("status has an empty trailer")
-		}
+		Snapshot: SnapshotOffer{
+			Height: reader.Bounded(maxHeight), Size: readInteger(reader, MaxSnapshotSize), RosterEpoch: reader.Uint32(), ContentHash: chain.ReadHash(reader),
+		},
+		Votes:            wire.ReadList(reader, maxStatusVotes, readVote),
+		Certificates:     wire.ReadList(reader, maxStatusCertificates, readCertificate),
+		UnixMilliseconds: int64(reader.Uint64()), Resumed: readResumedChain(reader),
 	}
 }

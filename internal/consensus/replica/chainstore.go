@@ -11,7 +11,6 @@ import (
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/blocksync"
-	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 	"github.com/bilvana/mixledger/internal/storage/store"
 )
@@ -172,15 +171,6 @@ func (s *chainStore) scrubSnapshot() {
 		s.logger.Warn("snapshot is unusable; writing a new one", "height", height, "error", err)
 		s.writeSnapshot()
 	}
-}
-
-// getSnapshotOffer omits the hash while the peers may run a release that cannot decode it.
-func (s *chainStore) getSnapshotOffer() protocol.SnapshotOffer {
-	offer := s.snapshots.GetOffer()
-	if s.roster.Format < chain.CurrentFormat {
-		offer.ContentHash = chain.Hash{}
-	}
-	return offer
 }
 
 // writeSnapshot stores the state after the last block.

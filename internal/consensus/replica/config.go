@@ -65,9 +65,6 @@ type Config struct {
 	// IsCheckedOriginal means that the identities of the files of FS were readable, are stable and equal the recorded
 	// ones. IsCopy overrides it. With neither, the identity of the disk is unknown.
 	IsCheckedOriginal bool
-	// HasRestoredFileTimes means that no votes of an earlier release explain the times of the signing files. It implies
-	// IsCopy if such a release may have written them last.
-	HasRestoredFileTimes bool
 	// MinSigningHeight is an earlier Status.SigningHeight of FS. A lower signing state counts as a copy.
 	MinSigningHeight uint64
 	// Seed selects peers and the nonce of the start-up probe. It must differ

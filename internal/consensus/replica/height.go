@@ -49,7 +49,7 @@ func startHeight(s scope, c components, isJoinedLate bool) *heightState {
 		rounds:        make(map[tendermint.Round]*roundState),
 		claimedRounds: make(map[chain.ValidatorID]tendermint.Round),
 	}
-	h.gossip = &gossip{scope: s, guard: c.guard, certificates: h.certificates, getOffer: c.store.getSnapshotOffer}
+	h.gossip = &gossip{scope: s, guard: c.guard, certificates: h.certificates, getOffer: c.store.snapshots.GetOffer}
 	c.streams.enterHeight(s.tip)
 	state, signed := tendermint.NewState(), c.guard.signer.GetRecord()
 	certificate := signed.ParentCertificate

@@ -129,8 +129,6 @@ type testNode struct {
 	isCopy    bool
 	// minSigningHeight is Config.MinSigningHeight.
 	minSigningHeight uint64
-	// hasRestoredFileTimes is Config.HasRestoredFileTimes.
-	hasRestoredFileTimes bool
 	// failure is the error that stopped the replica. It fails the test unless isFailureExpected is set.
 	failure           error
 	isFailureExpected bool
@@ -210,7 +208,6 @@ func (node *testNode) start() {
 		Seed: n.random.Uint64(), OnCommit: n.checkCommit, UplinkBitsPerSecond: uplinkBitsPerSecond, AccountsPerRange: n.accountsPerRange,
 		OnExecute:     func(Executed) { node.executedAt = n.now.Add(node.getComputationTime()) },
 		GetResumeTime: func() time.Time { return node.resumedAt }, IsCopy: node.isCopy, MinSigningHeight: node.minSigningHeight,
-		HasRestoredFileTimes: node.hasRestoredFileTimes,
 	}, n.now)
 	n.requireNoError(err)
 	node.Replica, node.failure = replica, nil

@@ -37,9 +37,6 @@ func Open(config Config, now time.Time) (*Replica, error) {
 			return nil, errors.Join(err, r.Close())
 		}
 	}
-	if config.HasRestoredFileTimes && r.guard.signer.MayBeOfEarlierRelease() {
-		r.guard.signer.MarkCopy()
-	}
 	r.scheduler = newScheduler(e.clock, &e.eventSink, r.listTasks())
 	r.actions.loadEvidence()
 	r.enterHeight(true)

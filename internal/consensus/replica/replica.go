@@ -286,7 +286,7 @@ func (r *Replica) updateGuard() {
 	r.current.renewApproval()
 	r.guard.sendProbe()
 	r.guard.repeatForkEvidence()
-	r.guard.announceVoting(r.current.round.position, r.store.getSnapshotOffer())
+	r.guard.announceVoting(r.current.round.position, r.store.snapshots.GetOffer())
 }
 
 // scrubSmallFiles repairs from memory the files that are otherwise read only at a start, and rarely written.

@@ -27,13 +27,13 @@ var ErrUnconfirmedCopy = errors.New("the node directory is a copy that no peers 
 // ApproveRestart makes the validator leave the ordinary rounds, and vote for a restart at height or shortly after it.
 // Repeating it is safe. An error is a refusal and leaves the replica running, unless the disk has failed.
 func (r *Replica) ApproveRestart(now time.Time, height uint64) error {
-	return r.approveRestart(now, height, nil, false)
+	return r.approveRestart(now, height, nil)
 }
 
 // AttestAndApproveRestart is ApproveRestart with the operator's statement that the disk holds every vote of its key.
 // An unchecked disk then counts as intact.
 func (r *Replica) AttestAndApproveRestart(now time.Time, height uint64) error {
-	return r.approveRestart(now, height, r.guard.signer.AttestDisk, false)
+	return r.approveRestart(now, height, r.guard.signer.AttestDisk)
 }
 
 // ApproveRestartAfterFork is ApproveRestart with the operators' decision to continue the stored chain and abandon every
@@ -52,10 +52,10 @@ func (r *Replica) ApproveRestartAfterFork(now time.Time, height uint64) error {
 			return err
 		}
 	}
-	return r.approveRestart(now, height, func() { r.guard.abandonOtherChains(height) }, true)
+	return r.approveRestart(now, height, func() { r.guard.abandonOtherChains(height) })
 }
 
-func (r *Replica) approveRestart(now time.Time, height uint64, attest func(), isAfterFork bool) error {
+func (r *Replica) approveRestart(now time.Time, height uint64, attest func()) error {
 	r.setTime(now)
 	h := r.current
 	switch {
@@ -67,10 +67,6 @@ func (r *Replica) approveRestart(now time.Time, height uint64, attest func(), is
 		return fmt.Errorf("restart is complete: block %d is a restart block", h.roster.RestartHeight)
 	case height == 0 || height > h.height || h.height-height >= signer.ApprovalSpan:
 		return fmt.Errorf("restart is for height %d, but this validator's next height is %d", height, h.height)
-	case !isAfterFork && h.roster.Format < chain.CurrentFormat && r.guard.signer.LacksIntactThird() && !r.guard.signer.IsUnconfirmedCopy():
-		// An approval would also make the signing state unreadable for the release that can still finish its own restart.
-		return errors.New("the upgrade cannot complete, since over two-thirds of the stake is on lost disks or unconfirmed copies, or has signed " +
-			"an unfinished restart of 0.2.0; have the copies approve first, or finish that restart with 0.2.0")
 	case attest != nil:
 		attest()
 	case r.guard.signer.IsUnconfirmedCopy():

@@ -234,7 +234,7 @@ func TestApprovalsOfThePreviousReleaseCountAsLostVotes(t *testing.T) {
 	}
 }
 
-func TestUpgradeWithoutAnIntactThirdIsRefused(t *testing.T) {
+func TestUpgradeWithoutAnIntactThirdDoesNotComplete(t *testing.T) {
 	approval, err := os.ReadFile("testdata/format2-restart.bin")
 	if err != nil {
 		t.Fatal(err)
@@ -249,11 +249,9 @@ func TestUpgradeWithoutAnIntactThirdIsRefused(t *testing.T) {
 		if actual := n.nodes[1].GetStatus().LacksIntactThird; actual != hasSigned {
 			t.Fatalf("LacksIntactThird is %v, expected %v", actual, hasSigned)
 		}
-		if hasSigned {
-			n.requireRefusal(n.nodes[1].ApproveRestart(n.now, 1), "cannot complete")
-			n.requireRefusal(n.nodes[1].AttestAndApproveRestart(n.now, 1), "cannot complete")
+		if n.approveRestart(n.nodes...); hasSigned {
+			n.requireHalted()
 		} else {
-			n.approveRestart(n.nodes...)
 			n.runToHeight(2, time.Minute)
 		}
 	}

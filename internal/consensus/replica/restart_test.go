@@ -347,25 +347,3 @@ func TestInterruptedRecoveryResumesWithAMissingMember(t *testing.T) {
 	n.runToHeight(4, 2*time.Minute)
 	n.requireResumed()
 }
-
-// The peers of a validator that awaits the upgrade may still run the previous release.
-func TestValidatorOfAnEarlierFormatSendsNoTrailer(t *testing.T) {
-	n := startNetwork(t, 7, func(n *testNetwork) { n.genesis.Format = chain.Format3 })
-	n.runFor(time.Minute)
-	for _, node := range n.nodes[4:] {
-		node.stop()
-	}
-	n.nodes[3].store.writeSnapshot()
-	n.filter = func(_, _ chain.ValidatorID, message protocol.Message) bool {
-		status, _ := message.(*protocol.Status)
-		reply, _ := message.(*protocol.ProbeReply)
-		if status != nil && status.Snapshot.ContentHash != (chain.Hash{}) || reply != nil && reply.HasReachedThird {
-			t.Fatalf("%+v has a trailer", message)
-		}
-		return true
-	}
-	for _, node := range n.nodes[:2] {
-		takeBackups(node)()
-		n.runFor(slotLength)
-	}
-}

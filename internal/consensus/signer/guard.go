@@ -76,7 +76,7 @@ func (s *Signer) AnswerProbe(from chain.VoteKey, probe *protocol.Probe) *protoco
 	if s.IsUnconfirmedCopy() {
 		reply.Disk = protocol.DiskStale // It has probably lost its witnesses.
 	}
-	reply.HasReachedThird = s.hasReachedThird && reply.Disk != protocol.DiskStale && !s.isChecked && s.tip.Roster.Format == chain.CurrentFormat
+	reply.HasReachedThird = s.hasReachedThird && reply.Disk != protocol.DiskStale && !s.isChecked
 	if record.Height == reply.Horizon && record.State.LockedRound != tendermint.NoRound {
 		reply.Horizon++
 	}

@@ -14,7 +14,6 @@ const (
 	// FileName is the prefix of the two files that hold the signing state.
 	FileName = "signing"
 
-	// fileFormat makes a release that does not know the restart rounds refuse the files.
 	fileFormat = 3
 )
 
@@ -59,8 +58,6 @@ func (r Record) BuildVote(voteType chain.VoteType) chain.Vote {
 
 // fileState is the content of the signing state's files.
 type fileState struct {
-	// format is that of the file as last read or written, or 0.
-	format  byte
 	chainID chain.Hash
 	key     chain.VoteKey // zero in formatWithoutKey
 	// isStale means that the validator may have signed something that record does not cover.
@@ -71,10 +68,7 @@ type fileState struct {
 }
 
 func (s *fileState) encode() []byte {
-	buffer := append([]byte{cmp.Or(s.format, fileFormat)}, s.chainID[:]...)
-	if s.format != formatWithoutKey {
-		buffer = append(buffer, s.key[:]...)
-	}
+	buffer := append(append([]byte{fileFormat}, s.chainID[:]...), s.key[:]...)
 	buffer = wire.AppendBool(buffer, s.isStale)
 	buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, s.witnessedHeight), s.record.Height)
 	buffer = binary.BigEndian.AppendUint32(s.record.State.AppendTo(buffer), uint32(s.record.ProposedRound))
@@ -86,7 +80,6 @@ func readFileState(reader *wire.Reader) (s fileState) {
 	if format < formatWithoutKey || format > fileFormat {
 		reader.Fail("signing state has format %d, expected at most %d", format, fileFormat)
 	}
-	s.format = format
 	reader.Fill(s.chainID[:])
 	if format > formatWithoutKey {
 		reader.Fill(s.key[:])

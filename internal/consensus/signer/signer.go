@@ -233,7 +233,6 @@ func (s *Signer) advanceRecord() {
 
 // writeState leaves isDirty set after a failure, so that nothing more is signed.
 func (s *Signer) writeState() error {
-	s.state.format = s.selectFileFormat()
 	err := s.file.Save(s.state.encode())
 	s.isDirty = err != nil
 	if err != nil {

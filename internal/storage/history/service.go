@@ -156,9 +156,8 @@ func (s *Service) isRecent(t *tip, start uint64) bool {
 }
 
 // isDeletable reports whether members delete their whole copies of the segment start once enough have confirmed it.
-// Until the network has upgraded, an operator may return to a release that reads only the block log.
 func (s *Service) isDeletable(t *tip, start uint64) bool {
-	return t.isSpread && !s.isRecent(t, start) && t.roster.Format >= chain.Format3
+	return t.isSpread && !s.isRecent(t, start)
 }
 
 // NeedsBackfill reports whether the missing blocks of the segment start are to be fetched from the peers' block logs

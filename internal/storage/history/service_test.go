@@ -104,20 +104,6 @@ func TestDamagedColumnsDoNotCountAsConfirmed(t *testing.T) {
 	})
 }
 
-func TestNothingIsDeletedBeforeTheUpgrade(t *testing.T) {
-	runWithOldSegment(t, listEqualStakes(8), func(t *testing.T, n *testNetwork) {
-		protocol := chain.Protocol{Format: chain.Format2, Parameters: n.roster.Parameters}
-		released, err := chain.NewRoster(1, n.roster.Members, protocol)
-		requireNoError(t, err)
-		n.extendChain(1, released)
-		n.runSlots(40)
-		n.requireWholeCopies(8)
-		n.changeRoster(nil)
-		n.waitForShares()
-		n.requireWholeCopies(0)
-	})
-}
-
 func TestNewSegmentIsNotAtRisk(t *testing.T) {
 	runWithOldSegment(t, listEqualStakes(8), func(t *testing.T, n *testNetwork) {
 		for range 20 {

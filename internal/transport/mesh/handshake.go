@@ -21,7 +21,8 @@ import (
 // state. The handshake therefore needs no timestamp and survives clock jumps.
 
 const (
-	prologuePrefix = "mixledger mesh v2"
+	// prologuePrefix changes with each release that changes a message between validators, so two releases never link.
+	prologuePrefix = "mixledger mesh v3"
 
 	noiseMessageSize = 32 + 8 + tagSize // ephemeral key, instance, tag
 	initiationSize   = 4 + 32 + 8 + noiseMessageSize + tagSize
