@@ -26,8 +26,9 @@ const minValidatorThreads = 2
 const logDrainTimeout = 2 * time.Second
 
 type nodeCommand struct {
-	Directory string     `arg:"" help:"Node directory, from 'mixledger init'."`
-	LogLevel  slog.Level `default:"info" help:"debug, info, warn or error."`
+	Directory            string     `arg:"" help:"Node directory, from 'mixledger init'."`
+	LogLevel             slog.Level `default:"info" help:"debug, info, warn or error."`
+	AllowVolatileStorage bool       `env:"MIXLEDGER_ALLOW_VOLATILE_STORAGE" help:"Run from a directory in memory. Only for test networks: a power cut then loses confirmed payments."`
 }
 
 func (c *nodeCommand) Run(ctx context.Context) error {
@@ -46,6 +47,7 @@ func (c *nodeCommand) runValidator(ctx context.Context, adjust func(*node.Enviro
 	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), minValidatorThreads))
 	environment := node.NewEnvironment(slog.New(slog.NewTextHandler(logWriter, &slog.HandlerOptions{Level: c.LogLevel})), getVersion())
 	environment.ReserveHeap, environment.CollectGarbage = heapreserve.Reserve, heapreserve.CollectIfUsed
+	environment.AllowsVolatileStorage = c.AllowVolatileStorage
 	if err := adjust(&environment); err != nil {
 		return err
 	}

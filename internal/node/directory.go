@@ -100,9 +100,9 @@ func InstallGenesis(directory, genesisPath, allocationPath string) error {
 	if err != nil {
 		return err
 	}
-	// An earlier release's marker is empty. Origin files beside it are those of another init, whose files were overwritten.
-	wereUnused := hasUnusedMarker(directory, key.PublicKey())
-	isCopy := DetectCopy(directory) || isEmptyFile(filepath.Join(directory, KeysDirectory, unusedMarkerFile))
+	publicKey := key.PublicKey()
+	marker, _ := os.ReadFile(filepath.Join(directory, KeysDirectory, unusedMarkerFile)) // A missing marker names no key.
+	wereUnused, isCopy := bytes.Equal(marker, publicKey[:]), CheckOrigin(directory).Kind == OriginCopy
 	if err := removeUnusedMarker(directory); err != nil {
 		return err
 	}
@@ -116,15 +116,8 @@ func InstallGenesis(directory, genesisPath, allocationPath string) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(replica.Initialize(data, genesis, key.PublicKey()), writeFile(directory, AllocationFile, allocationData)); err != nil {
+	if err := errors.Join(replica.Initialize(data, genesis, publicKey), writeFile(directory, AllocationFile, allocationData)); err != nil {
 		return err
-	}
-	if hasStarted && lacksOriginFiles(directory) {
-		// An earlier release's init recorded nothing that tells its keys from their backup. The missing marker makes it a copy.
-		isCopy = true
-		if err := saveOriginRecord(directory, originRecord{HasMarker: true}); err != nil {
-			return err
-		}
 	}
 	// A copy that was taken before the installation has the marker too, so it remains a copy.
 	if !isCopy || !hasStarted {
@@ -133,23 +126,6 @@ func InstallGenesis(directory, genesisPath, allocationPath string) error {
 		}
 	}
 	return writeFile(directory, GenesisFile, genesisData)
-}
-
-// hasUnusedMarker reports whether unusedMarkerFile names key. An earlier release's marker is empty, and names the key
-// of the descriptor that was created with it.
-func hasUnusedMarker(directory string, key chain.VoteKey) bool {
-	marker, err := os.ReadFile(filepath.Join(directory, KeysDirectory, unusedMarkerFile))
-	if err != nil || len(marker) > 0 {
-		return bytes.Equal(marker, key[:])
-	}
-	var member chain.Member
-	descriptor, err := textfile.ReadFile(filepath.Join(directory, DescriptorFile), textfile.MaxSettingsSize)
-	return err == nil && json.Unmarshal(textfile.Decode(descriptor), &member) == nil && member.VoteKey == key
-}
-
-func isEmptyFile(path string) bool {
-	info, err := os.Stat(path)
-	return err == nil && info.Size() == 0
 }
 
 // removeUnusedMarker durably removes unusedMarkerFile if it exists.
@@ -176,6 +152,24 @@ func lockDirectory(directory string) (io.Closer, error) {
 		return nil, errors.Join(err, lock.Close())
 	}
 	return lock, nil
+}
+
+// requireDurableStorage refuses a node directory whose keys or data would be lost at a power cut. Its validator would
+// then return with the original files of an earlier time, and have forgotten its votes.
+func requireDurableStorage(directory string) error {
+	if _, err := OpenDataDirectory(directory); err != nil {
+		return err
+	}
+	for _, name := range [...]string{DataDirectory, KeysDirectory} {
+		path := filepath.Join(directory, name)
+		if storage, err := findVolatileStorage(path); err != nil {
+			return fmt.Errorf("check that %s is on durable storage: %w", path, err)
+		} else if storage != "" {
+			return fmt.Errorf("%s is on volatile storage (%s), so a power cut would lose confirmed payments; "+
+				"move the directory to a disk, or pass --allow-volatile-storage in a test network", path, storage)
+		}
+	}
+	return nil
 }
 
 // OpenDataDirectory opens the data directory of a node directory, and creates it if it is missing.

@@ -97,8 +97,7 @@ func (n *Node) stepReplica() error {
 func (n *Node) publishStatus() {
 	status := n.replica.GetStatus()
 	previous, state := n.replicaStatus.Swap(&status), n.chainState.Load()
-	if status.Disk == protocol.DiskTrusted.String() && (previous == nil || previous.Disk != status.Disk || previous.Height != status.Height) &&
-		!n.isEarlierDirectory() {
+	if status.Disk == protocol.DiskTrusted.String() && (previous == nil || previous.Disk != status.Disk || previous.Height != status.Height) {
 		n.trustedTipChanged.notify()
 	}
 	isServing := status.CaughtUp && status.Disk != protocol.DiskUnchecked.String() && status.Member && n.clock.IsSynchronized() && len(state.Keys) > 0 &&

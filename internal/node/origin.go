@@ -10,6 +10,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/bilvana/mixledger/internal/consensus/signer"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
@@ -19,14 +20,31 @@ import (
 // birth time, and no change of metadata alters those. A snapshot of the volume keeps them, so only peers can detect it.
 
 const (
-	// originFile identifies the signing state, or unusedMarkerFile before there is one. An earlier release's directory has neither it nor
-	// originMarkerFile, so only hasRestoredSigningFile (origin_v3.go) applies to it.
+	// originFile identifies the signing state, or unusedMarkerFile before there is one. A directory without it is a copy.
 	originFile = KeysDirectory + "/origin"
 	// originMarkerFile identifies itself, and a new file replaces it after each block. A restore over the old files
 	// therefore writes the identity of an earlier file into it.
 	originMarkerFile = DataDirectory + "/origin.marker"
 )
 
+// OriginKind says whether the files of a node directory are those that its validator wrote last.
+type OriginKind string
+
+// The kinds of origin.
+const (
+	OriginOriginal  OriginKind = "original"
+	OriginCopy      OriginKind = "copy"
+	OriginUnchecked OriginKind = "unchecked"
+)
+
+// Origin is the result of CheckOrigin.
+type Origin struct {
+	Kind OriginKind `json:"kind"`
+	// Reason is empty for OriginOriginal.
+	Reason string `json:"reason,omitempty"`
+}
+
+// fileIdentity is zero if it is unknown.
 type fileIdentity struct {
 	Inode     uint64 `json:"inode"`
 	BirthTime int64  `json:"birth_time_ns"`
@@ -54,8 +72,9 @@ func listFileIdentities(directory string) map[string]fileIdentity {
 	for _, name := range [...]string{
 		KeysDirectory + "/" + unusedMarkerFile, DataDirectory + "/" + signer.FileName + ".0", DataDirectory + "/" + signer.FileName + ".1",
 	} {
-		if identity, err := readFileIdentity(filepath.Join(directory, name)); err == nil {
-			identities[name] = identity
+		path := filepath.Join(directory, name)
+		if _, err := os.Stat(path); err == nil {
+			identities[name], _ = readFileIdentity(path) // CheckOrigin reports an unknown identity.
 		}
 	}
 	return identities
@@ -69,24 +88,39 @@ func readOriginFile[T any](directory, name string) (content T, err error) {
 	return content, err
 }
 
-// DetectCopy reports whether a file of a node directory has been replaced or restored since RecordOrigin.
-func DetectCopy(directory string) bool {
+// CheckOrigin reports whether a file of a node directory has been replaced or restored since RecordOrigin.
+func CheckOrigin(directory string) Origin {
 	record, recordErr := readOriginFile[originRecord](directory, originFile)
-	current := listFileIdentities(directory)
-	for name, expected := range record.Files {
-		if current[name] != expected {
-			return true
-		}
-	}
 	marker, markerErr := readOriginFile[originMarker](directory, originMarkerFile)
-	if errors.Is(markerErr, fs.ErrNotExist) {
-		if errors.Is(recordErr, fs.ErrNotExist) {
-			return hasRestoredSigningFile(directory)
-		}
-		return record.HasMarker || recordErr != nil
+	if errors.Is(markerErr, fs.ErrNotExist) && !record.HasMarker {
+		markerErr = nil
+	} else if markerErr == nil && recordErr == nil {
+		record.Files = maps.Collect(maps.All(record.Files)) // It may be nil.
+		record.Files[originMarkerFile] = marker.Self
 	}
-	identity, _ := readFileIdentity(filepath.Join(directory, originMarkerFile)) // It is zero where it is unsupported.
-	return recordErr != nil || markerErr != nil || marker.Self != identity
+	origin := Origin{Kind: OriginOriginal}
+	if err := cmp.Or(recordErr, markerErr); err != nil {
+		// A file that is missing or damaged is evidence, and a failed system call is not.
+		if _, isSystemError := errors.AsType[*fs.PathError](err); isSystemError && !errors.Is(err, fs.ErrNotExist) {
+			return Origin{OriginUnchecked, err.Error()}
+		}
+		return Origin{OriginCopy, "an origin file is missing or damaged"}
+	}
+	for _, name := range slices.Sorted(maps.Keys(record.Files)) {
+		path, expected := filepath.Join(directory, name), record.Files[name]
+		_, statErr := os.Stat(path)
+		switch actual, err := readFileIdentity(path); {
+		case errors.Is(statErr, fs.ErrNotExist):
+			return Origin{OriginCopy, name + " is missing"}
+		case err != nil:
+			origin = Origin{OriginUnchecked, err.Error()}
+		case expected == fileIdentity{}:
+			origin = Origin{OriginUnchecked, "the identity of " + name + " was unknown when it was recorded"}
+		case actual != expected:
+			return Origin{OriginCopy, name + " has been replaced"}
+		}
+	}
+	return origin
 }
 
 // readMinSigningHeight returns originMarker.SigningHeight, or 0 if there is no readable marker.
@@ -132,9 +166,16 @@ func saveOriginRecord(directory string, record originRecord) error {
 
 func replaceOriginMarker(directory string, data vfs.FS, signingHeight uint64) error {
 	return vfs.StreamFileAtomic(data, filepath.Base(originMarkerFile), func(file *io.OffsetWriter) error {
-		identity, _ := readFileIdentity(filepath.Join(directory, originMarkerFile+vfs.TemporarySuffix)) // As in DetectCopy.
+		identity, _ := readFileIdentity(filepath.Join(directory, originMarkerFile+vfs.TemporarySuffix)) // CheckOrigin reports an unknown identity.
 		return json.NewEncoder(file).Encode(originMarker{identity, signingHeight})
 	})
+}
+
+// updateOrigin publishes the result of CheckOrigin for the status.
+func (n *Node) updateOrigin() Origin {
+	origin := CheckOrigin(n.directory)
+	n.origin.Store(&origin)
+	return origin
 }
 
 // recordTrustedOrigin makes the directory the original once the replica trusts its disk, and then replaces the marker
@@ -148,12 +189,15 @@ func (n *Node) recordTrustedOrigin(ctx context.Context) error {
 			}
 		case <-n.trustedTipChanged:
 		}
-		if isRecorded && DetectCopy(n.directory) {
+		if isRecorded && n.updateOrigin().Kind == OriginCopy {
 			n.logger.Warn("files of the node directory have been replaced; the next start treats it as a copy")
 			return nil
 		}
 		if err := recordOrigin(n.directory, n.replicaStatus.Load().SigningHeight); err != nil || ctx.Err() != nil {
 			return cmp.Or(err, ctx.Err())
+		}
+		if !isRecorded {
+			n.updateOrigin()
 		}
 	}
 }

@@ -2,13 +2,6 @@
 
 package node
 
-import (
-	"errors"
-	"time"
-)
+import "errors"
 
 func readFileIdentity(string) (fileIdentity, error) { return fileIdentity{}, errors.ErrUnsupported }
-
-func readFileTimes(string) (modifiedAt, changedAt time.Time, err error) {
-	return modifiedAt, changedAt, errors.ErrUnsupported
-}

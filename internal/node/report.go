@@ -164,6 +164,7 @@ func (s *Status) ListReportRows() []ReportRow {
 		{"Connections", fmt.Sprintf("%d validators, %d phones", s.ConnectedPeers, s.PhoneCount), false},
 		s.PhoneAccess.buildReportRow(s.Layer),
 		{"Clock offset", s.ClockOffset.Round(time.Millisecond).String(), s.ClockOffset.Abs() > maxClockOffset},
+		{"Directory", strings.TrimSuffix(string(s.Origin.Kind)+": "+s.Origin.Reason, ": "), s.Origin.Kind != OriginOriginal},
 		s.buildDiskRow(),
 		s.buildHistoryRow(),
 		{"Equivocations", s.describeEquivocations(), s.Replica.EvidenceCount > 0},

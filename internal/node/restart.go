@@ -55,13 +55,7 @@ func (n *Node) approveRestart(request *http.Request) error {
 		approve = n.replica.AttestAndApproveRestart
 	}
 	done := make(chan error, 1)
-	err := n.callReplica(request.Context(), func(now time.Time) {
-		err := approve(now, arguments.Height)
-		if err == nil {
-			err = n.adoptEarlierDirectory()
-		}
-		done <- err
-	})
+	err := n.callReplica(request.Context(), func(now time.Time) { done <- approve(now, arguments.Height) })
 	if err != nil {
 		return err
 	}

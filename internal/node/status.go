@@ -22,6 +22,9 @@ type Status struct {
 	ChainID chain.Hash    `json:"chain_id"`
 	Version string        `json:"version"`
 	Format  chain.Format  `json:"format"` // of the next block
+	// ProgramFormat is the chain.CurrentFormat of the running program.
+	ProgramFormat chain.Format `json:"program_format"`
+	Origin        Origin       `json:"origin"`
 	// Serving reports that the validator is a member, has caught up and knows network time. It then mixes and
 	// answers, also while the chain is halted.
 	Serving bool `json:"serving"`
@@ -119,7 +122,7 @@ func (n *Node) GetStatus() Status {
 	status := Status{
 		VoteKey: n.signer.PublicKey(), ChainID: n.genesis.ID(), Serving: n.serving.Load(), Height: header.Height, Slot: header.Slot,
 		Version: n.environment.Version, Format: roster.Format, BlockInterval: n.genesis.Parameters.BlockInterval, AccountRoot: header.AccountRoot,
-		RosterEpoch: header.RosterEpoch, MixKeyEpoch: header.MixKeyEpoch,
+		RosterEpoch: header.RosterEpoch, MixKeyEpoch: header.MixKeyEpoch, ProgramFormat: chain.CurrentFormat, Origin: *n.origin.Load(),
 		StartsIn: max(0, n.genesis.Time.Sub(n.clock.ToNetwork(now))), DiskFreeBytes: readFreeBytes(filepath.Join(n.directory, DataDirectory)),
 		ClockOffset:    n.clock.ToNetwork(now).Sub(now.Round(0)),
 		ConnectedPeers: min(meshTotals.ConnectedPeers, n.watcher.GetReachable().Count()), PhoneCount: phoneTotals.SessionCount,
@@ -130,6 +133,9 @@ func (n *Node) GetStatus() Status {
 	}
 	if roster.Has(state.Self) {
 		status.Name, status.Layer = roster.Members[state.Self].Name, roster.Members[state.Self].Layer
+	}
+	if replicaStatus.DiskIsCopy && status.Origin.Kind != OriginCopy {
+		status.Origin = Origin{OriginCopy, "the signing state is older than " + originMarkerFile}
 	}
 	latest := n.links.Load().Latest
 	_, status.InLatestRoster = latest.FindVoteKey(n.signer.PublicKey())

@@ -42,7 +42,7 @@ func (m *historyMember) getDataPath(elements ...string) string {
 
 func (h *historyNetwork) startMember(m *historyMember) {
 	started, err := process.Start(
-		exec.CommandContext(h.t.Context(), h.executable, "node", m.directory),
+		exec.CommandContext(h.t.Context(), h.executable, "node", m.directory, "--allow-volatile-storage"),
 		m.directory+".log",
 	)
 	requireNoError(h.t, err)

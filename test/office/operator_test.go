@@ -39,7 +39,7 @@ func (o *operators) initValidator(name string) {
 
 func (o *operators) startValidator(name string) {
 	o.runCommand("genesis install network %s", name)
-	o.processes[name], _ = o.startUntilLine("node "+name, "time=")
+	o.processes[name], _ = o.startUntilLine("node --allow-volatile-storage "+name, "time=")
 }
 
 func (o *operators) fetchPath(name, path string) string {
@@ -141,7 +141,7 @@ func TestEndToEndOperatorsReplaceValidators(t *testing.T) {
 
 	// The chain of a restarted validator includes both changes. The recipient has been offline since genesis.
 	o.killCommand(o.processes["c"])
-	o.processes["c"], _ = o.startUntilLine("node c", "time=")
+	o.processes["c"], _ = o.startUntilLine("node --allow-volatile-storage c", "time=")
 	requireText(t, o.runCommand("wallet pay %s 10 --id first --wallet payer", recipient), "Confirmed")
 	o.startWallet("recipient")
 	requireText(t, o.runCommand("wallet balance --wallet recipient"), "110.00")

@@ -142,7 +142,7 @@ func (s *site) writeFile(name, contents string) {
 
 func (s *site) buildCommand(format string, arguments ...any) *exec.Cmd {
 	command := exec.Command(s.executable, strings.Fields(fmt.Sprintf(format, arguments...))...)
-	command.Dir, command.Env = s.directory, append([]string{"GOMAXPROCS=2"}, s.environment...)
+	command.Dir, command.Env = s.directory, append([]string{"GOMAXPROCS=2", "MIXLEDGER_ALLOW_VOLATILE_STORAGE=true"}, s.environment...)
 	return command
 }
 

@@ -8,7 +8,6 @@ import (
 	"os"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/bilvana/mixledger/internal/node"
 )
@@ -77,45 +76,4 @@ func TestEndToEndRecoveryAndParameterChange(t *testing.T) {
 	for _, file := range []string{"before.receipt", "changed.receipt", "whole.chain"} {
 		s.runCommand("verify %s", file)
 	}
-}
-
-// Validator d is upgraded first, beside three of the last release.
-func TestEndToEndEarlierDirectoryGetsItsOriginFilesOnlyAtTheApproval(t *testing.T) {
-	t.Parallel()
-	last := releases[len(releases)-1]
-	s := newSite(t, last.getExecutable)
-	s.startNetwork(last.parameters)
-	s.installRelease(getCurrentExecutable)
-	s.killProcesses("d")
-	s.startProcesses("node %s", "d")
-	isWaiting := func(status node.Status) bool {
-		return strings.Contains(status.Problem, "waiting for the upgrade") && status.Replica.Disk == "trusted"
-	}
-	height := s.waitForStatus("the wait for the upgrade", isWaiting, "d").Height
-	s.waitForStatus("two more blocks", func(status node.Status) bool { return status.Height > height+1 }, "d")
-	if _, err := os.Stat(s.getPath("d/keys/origin")); !errors.Is(err, os.ErrNotExist) {
-		t.Fatalf("before the approval keys/origin gives %v, expected ErrNotExist", err)
-	}
-	s.killProcesses("a")
-	s.startProcesses("node %s", "a")
-	s.waitForStatus("the halt", func(status node.Status) bool { return isWaiting(status) && status.IsHalted() }, "a", "d")
-	s.approveRestart("d")
-	_, err := os.Stat(s.getPath("d/keys/origin"))
-	s.requireNoError(err)
-}
-
-// The origin files are those that an approval leaves if its operator then restores a backup and runs the last release again.
-func TestEndToEndOriginFilesOfAnAbandonedUpgradeHideNoRestore(t *testing.T) {
-	t.Parallel()
-	last := releases[len(releases)-1]
-	s := newSite(t, last.getExecutable)
-	s.startNetwork(last.parameters)
-	s.waitForStatus("two blocks", func(status node.Status) bool { return status.Height >= 2 }, validatorNames...)
-	s.killProcesses(validatorNames...)
-	s.requireNoError(node.RecordOrigin(s.getPath("a")))
-	backupTime := time.Now().Add(-time.Minute)
-	s.requireNoError(os.Chtimes(s.getPath("a/data/signing.0"), backupTime, backupTime))
-	s.installRelease(getCurrentExecutable)
-	s.startProcesses("node %s", "a")
-	s.waitForStatus("the detection", func(status node.Status) bool { return status.Replica.DiskIsCopy }, "a")
 }

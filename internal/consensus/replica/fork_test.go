@@ -318,7 +318,8 @@ func TestOperatorsResumeAChainWhoseHolderStoresTransitionsOfTheOther(t *testing.
 func TestOperatorsResumeAChainOfAnEarlierFormatAfterAFork(t *testing.T) {
 	n := startNetwork(t, 4, func(n *testNetwork) { n.genesis.Format = chain.Format3 })
 	n.haltByWiping(n.nodes[:3]...)
-	n.requireRefusal(n.nodes[3].ApproveRestart(n.now, 1), "cannot complete")
+	n.approveRestart(n.nodes...)
+	n.requireHalted()
 	for _, node := range n.nodes {
 		n.requireNoError(node.ApproveRestartAfterFork(n.now, 1))
 	}

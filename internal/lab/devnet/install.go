@@ -146,7 +146,7 @@ func (c *Cluster) installValidator(options InstallOptions, index int, allocation
 
 // adoptCopy declares validatorDirectory current if it has been copied with the whole network, which holds keyDirectory.
 func adoptCopy(keyDirectory, validatorDirectory string) error {
-	if !node.DetectCopy(keyDirectory) {
+	if node.CheckOrigin(keyDirectory).Kind != node.OriginCopy {
 		return nil
 	}
 	return errors.Join(node.RecordOrigin(validatorDirectory), node.RecordOrigin(keyDirectory))

@@ -77,7 +77,7 @@ func (v *Validator) Start() (err error) {
 	}
 	command := exec.Command(v.executable, arguments...) //nolint:noctx // Stop and Kill end the process.
 	// A GOMAXPROCS in the environment comes later and takes precedence.
-	command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(v.threadCount)}, os.Environ()...)
+	command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(v.threadCount), "MIXLEDGER_ALLOW_VOLATILE_STORAGE=true"}, os.Environ()...)
 	v.process, err = process.Start(command, v.LogPath)
 	return err
 }

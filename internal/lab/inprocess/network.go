@@ -125,7 +125,7 @@ func (n *Network) StartValidators(indexes ...int) {
 func (n *Network) createEnvironment(logger *slog.Logger) node.Environment {
 	environment := node.NewEnvironment(logger, Version)
 	environment.Listen, environment.ListenTCP = n.fabric.listenUDP, n.fabric.listenTCP
-	environment.SendFromOtherPort = n.fabric.sendFromOtherPort
+	environment.SendFromOtherPort, environment.AllowsVolatileStorage = n.fabric.sendFromOtherPort, true
 	return environment
 }
 

@@ -29,9 +29,9 @@ func TestRunningValidatorOutdatesItsBackups(t *testing.T) {
 		waitForTwoBlocks()
 		n.StopValidators(0, 1, 2)
 		n.RequireNoError(os.WriteFile(getMarkerPath(1), backups[1], 0o600))
-		for index, expected := range []bool{true, true, false} {
-			if actual := node.DetectCopy(n.Validators[index].Directory); actual != expected {
-				t.Errorf("validator %d: DetectCopy is %v, expected %v", index, actual, expected)
+		for index, expected := range []node.OriginKind{node.OriginCopy, node.OriginCopy, node.OriginOriginal} {
+			if actual := node.CheckOrigin(n.Validators[index].Directory).Kind; actual != expected {
+				t.Errorf("validator %d: the origin is %v, expected %v", index, actual, expected)
 			}
 		}
 	})

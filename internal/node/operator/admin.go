@@ -27,8 +27,6 @@ const (
 	submitTimeout = 24 * time.Hour
 )
 
-var errEarlierRelease = errors.New("the validator still runs an earlier release; restart it with this binary first")
-
 // Admin calls the admin server of the operator's own validator.
 type Admin struct {
 	Client *http.Client
@@ -85,15 +83,16 @@ func (a Admin) callWithTimeout(
 // GetStatus returns the validator's status.
 func (a Admin) GetStatus(ctx context.Context) (status node.Status, err error) {
 	err = a.call(ctx, http.MethodGet, "/status", nil, &status)
-	// The totals of the status are missing before 0.3.0.
-	if err == nil && status.VoteKey == (chain.VoteKey{}) && status.Format < chain.Format3 {
-		return node.Status{}, errEarlierRelease
+	if err != nil {
+		return node.Status{}, err
+	} else if status.ProgramFormat != chain.CurrentFormat {
+		return node.Status{}, errors.New("the validator runs another release; restart it with this binary first")
 	}
-	// An earlier release names no key, and a removed validator's keys are erased.
-	if key, keyErr := node.LoadVoteKey(a.directory); keyErr == nil && status.VoteKey != (chain.VoteKey{}) && status.VoteKey != key.PublicKey() {
+	// A removed validator's keys are erased.
+	if key, keyErr := node.LoadVoteKey(a.directory); keyErr == nil && status.VoteKey != key.PublicKey() {
 		return node.Status{}, fmt.Errorf("the validator at admin_address %s has other keys than %s", a.address, a.directory)
 	}
-	return status, err
+	return status, nil
 }
 
 // GetRoster returns the roster after the validator's last block.

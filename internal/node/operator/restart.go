@@ -13,18 +13,9 @@ import (
 	"github.com/bilvana/mixledger/internal/node"
 )
 
-// getRestartStatus refuses a validator of an earlier release, which would vote for a restart into its own format.
-func (a Admin) getRestartStatus(ctx context.Context) (node.Status, error) {
-	status, err := a.GetStatus(ctx)
-	if err == nil && status.VoteKey == (chain.VoteKey{}) {
-		err = errEarlierRelease
-	}
-	return status, err
-}
-
 // ApproveRestart has the validator stop its ordinary votes and vote for a restart at height.
 func (a Admin) ApproveRestart(ctx context.Context, height uint64) error {
-	status, statusErr := a.getRestartStatus(ctx)
+	status, statusErr := a.GetStatus(ctx)
 	key, keyErr := node.LoadVoteKey(a.directory)
 	if err := cmp.Or(statusErr, keyErr); err != nil {
 		return err
@@ -36,7 +27,7 @@ func (a Admin) ApproveRestart(ctx context.Context, height uint64) error {
 
 // DescribeRestart returns the effect and the progress of a restart after the validator's last block.
 func (a Admin) DescribeRestart(ctx context.Context) (string, error) {
-	status, statusErr := a.getRestartStatus(ctx)
+	status, statusErr := a.GetStatus(ctx)
 	roster, rosterErr := a.GetRoster(ctx)
 	if err := cmp.Or(statusErr, rosterErr); err != nil {
 		return "", err
