@@ -2,11 +2,14 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 	"github.com/bilvana/mixledger/internal/wallet/outbox"
@@ -21,6 +24,28 @@ const (
 	// maxConnectTime exceeds the time that a phone with a link takes to reach an entry, also a backup or over the fallback.
 	maxConnectTime = 30 * time.Second
 )
+
+// onlineState is what the wallet knows about its link without storing it.
+type onlineState struct {
+	// connectedAt is the monotonic time of the latest connected packet, or of Open until hasConnected.
+	connectedAt  time.Time
+	hasConnected bool
+	// awaitsBlock is set from the reconnection after a long outage until the chain has a recent block.
+	awaitsBlock bool
+	// builtAt is the wall clock at the previous packet, and acknowledgedCount the link's count then.
+	builtAt           time.Time
+	acknowledgedCount uint32
+	// scheduledTime is the link's at the previous packet.
+	scheduledTime time.Duration
+	// openedNetworkTime is the network time at Open, by the wall clock and the stored ClockLag.
+	openedNetworkTime time.Time
+	// certifiedTime is a lower bound of the network time at the monotonic time certifiedAt, when the latest header had certifiedSlot.
+	certifiedTime, certifiedAt time.Time
+	certifiedSlot              uint64
+	directSends                []directSend
+	// creationTimes holds, by number, the orders that were added since the latest connected packet.
+	creationTimes map[uint64]callTime
+}
 
 // loadOnlineTime needs w.book. OnlineAt is current only if an order waits; otherwise the outage counts from Open.
 func (w *wallet) loadOnlineTime() {
@@ -39,7 +64,7 @@ func (w *wallet) loadOnlineTime() {
 			account.OnlineNetworkTime = account.ConnectedNetworkTime
 		}
 	}
-	w.packets.connectedAt = time.Now()
+	w.packets.connectedAt, w.packets.openedNetworkTime = time.Now(), readWallClock(w.config).Add(account.ClockLag)
 }
 
 // storeFirstSession takes effect once, in the first session, since the app may be closed before its first packet.
@@ -105,12 +130,14 @@ func (w *wallet) measureMissedTime(networkTime time.Time) time.Duration {
 	return networkTime.Sub(w.account.OnlineNetworkTime)
 }
 
-// isInOutage reports whether the next connected packet will delay the unstarted orders.
-func (w *wallet) isInOutage() bool { return w.measureOutage() > maxBriefOutage }
+// isInOutage reports whether the next connected packet may delay the unstarted orders.
+func (w *wallet) isInOutage() bool {
+	return w.packets.awaitsBlock || w.measureOutage() > maxBriefOutage
+}
 
 // checkOnline runs once for each packet, and reports whether it counts as connected. A session proves nothing: it
-// outlasts a suspension, and a firewall may pass only its small datagrams. So an onion must have been acknowledged since
-// a recent previous packet.
+// outlasts a suspension, and a firewall may pass only its small datagrams. So an onion or a new session must have been
+// acknowledged since a recent previous packet.
 func (w *wallet) checkOnline() bool {
 	packets, now, count := &w.packets, readWallClock(w.config), w.link.GetAcknowledgedCount()
 	maxGap := max(maxBriefOutage, 2*w.config.Network.genesis.Parameters.BlockInterval)
@@ -126,28 +153,87 @@ func (w *wallet) takeScheduledGap() time.Duration {
 	return w.packets.scheduledTime - previous
 }
 
+// readNetworkTime returns the entry's clock, unless header or an earlier one proves that it is slow.
+func (w *wallet) readNetworkTime(header chain.Header) time.Time {
+	packets := &w.packets
+	certifiedTime := w.config.Network.genesis.GetSlotStart(header.Slot)
+	if !packets.certifiedAt.IsZero() && header.Slot >= packets.certifiedSlot { // Otherwise network time has stepped back.
+		certifiedTime = gridtimer.Latest(certifiedTime, packets.certifiedTime.Add(time.Since(packets.certifiedAt)))
+	}
+	packets.certifiedTime, packets.certifiedAt, packets.certifiedSlot = certifiedTime, time.Now(), header.Slot
+	return clampTime(gridtimer.Latest(packets.certifiedTime, w.link.GetNetworkTime()))
+}
+
+// getOutageStart returns the network time at account.OnlineAt.
+func (w *wallet) getOutageStart() time.Time {
+	return cmp.Or(w.account.OnlineNetworkTime, w.packets.openedNetworkTime)
+}
+
+// subtractHalt returns the part of outage in which the chain may have saved blocks: one slot for each block up to
+// header, and all time after header's slot. An entry can only lengthen it, by sending an old header.
+func (w *wallet) subtractHalt(outage time.Duration, header chain.Header) time.Duration {
+	genesis, startHeight := w.config.Network.genesis, w.account.OnlineHeight
+	missedTime := time.Duration(header.Height-min(header.Height, startHeight)) * genesis.Parameters.BlockInterval
+	uncertifiedTime := w.getOutageStart().Add(outage).Sub(genesis.GetSlotStart(header.Slot + 1))
+	return min(outage, missedTime+min(max(uncertifiedTime, 0), outage))
+}
+
+// isChainHalted reports whether the entry's clock is over haltSlots past the slot of the latest header. It ignores a header that
+// may have come with the reply to the previous packet, on which this one must not depend.
+func (w *wallet) isChainHalted(latest chain.Header) bool {
+	slot := w.config.Network.genesis.GetSlot(w.link.GetNetworkTime())
+	if latest.Slot >= slot && latest.Height > 0 {
+		if previous, _, found := w.link.FindHeader(latest.Height - 1); found {
+			latest = previous.Header
+		}
+	}
+	return slot > latest.Slot+haltSlots
+}
+
+// measureOwnOutage returns the outage that ends with this packet, without the certified halt of the chain. A long
+// outage does not end while the chain is halted, because only the next block shows how much of it was the halt.
+func (w *wallet) measureOwnOutage(header chain.Header, networkTime time.Time) (outage time.Duration, hasEnded bool) {
+	genesis, interval := w.config.Network.genesis, w.config.Network.genesis.Parameters.BlockInterval
+	total := max(w.measureOutage(), time.Duration(w.countMissedBlocks(header.Height))*interval, w.measureMissedTime(networkTime))
+	acrossOpen := w.measureOutageAcrossOpen(networkTime)
+	if max(total, acrossOpen) <= maxBriefOutage {
+		return total, true
+	}
+	if !genesis.GetSlotStart(header.Slot).After(w.getOutageStart()) {
+		w.account.OnlineHeight = max(w.account.OnlineHeight, header.Height) // This block precedes the outage.
+	}
+	if w.isChainHalted(header) {
+		return total, false
+	}
+	if outage = w.subtractHalt(total, header); outage > maxConnectTime {
+		outage += max(acrossOpen-total, 0) // Without the halt, the wallet would still have been opened without a link.
+	}
+	return outage, true
+}
+
 // advanceOnlineTime runs for each packet that is built while the phone is connected. gap is takeScheduledGap.
-func (w *wallet) advanceOnlineTime(height uint64, gap time.Duration) {
+func (w *wallet) advanceOnlineTime(header chain.Header, gap time.Duration) {
 	book, now, interval := w.book, readWallClock(w.config), w.config.Network.genesis.Parameters.BlockInterval
-	networkTime := clampTime(w.link.GetNetworkTime())
-	outage := max(w.measureOutage(), w.measureOutageAcrossOpen(networkTime), time.Duration(w.countMissedBlocks(height))*interval,
-		w.measureMissedTime(networkTime))
+	networkTime := w.readNetworkTime(header)
+	outage, hasEnded := w.measureOwnOutage(header, networkTime)
+	if w.packets.awaitsBlock = !hasEnded; !hasEnded {
+		return
+	}
+	defer clear(w.packets.creationTimes)
 	if !w.packets.hasConnected {
 		w.stageAccount() // for ConnectedAt at the next Open
 	}
 	wasInOutage, spreadCount := outage > maxBriefOutage, min(outage, maxSpread)/interval
-	w.account.OnlineAt, w.account.OnlineHeight, w.account.OnlineNetworkTime = now, height, networkTime
+	w.account.OnlineAt, w.account.OnlineHeight, w.account.OnlineNetworkTime = now, header.Height, networkTime
 	w.account.ConnectedAt, w.account.ConnectedNetworkTime, w.account.ClockLag = now, networkTime, networkTime.Sub(now)
 	w.packets.connectedAt, w.packets.hasConnected = time.Now(), true
-	previousCount, elapsed := book.OnlineCount, w.account.OnlineRemainder+gap
-	book.OnlineCount, w.account.OnlineRemainder = previousCount+uint64(elapsed/interval), elapsed%interval
-	if wasInOutage {
-		// The gap was no online time. One slot makes each delay that had ended less than OnlineCount.
-		book.OnlineCount, w.account.OnlineRemainder, w.account.Reading = previousCount+1, 0, readingState{}
-	}
 	if !wasInOutage {
+		elapsed := w.account.OnlineRemainder + gap
+		book.OnlineCount, w.account.OnlineRemainder = book.OnlineCount+uint64(elapsed/interval), elapsed%interval
 		return
 	}
+	// The gap was no online time. One slot makes each delay that had ended less than OnlineCount.
+	book.OnlineCount, w.account.OnlineRemainder, w.account.Reading = book.OnlineCount+1, 0, readingState{}
 	drawDeparture := func() uint64 { return book.OnlineCount + rand.Uint64N(max(uint64(spreadCount), 1)) }
 	signedLeavesAt := drawDeparture() // Signed orders leave together, and the minimum of several draws would be early.
 	for _, order := range book.Orders {
@@ -244,27 +330,52 @@ func (w *wallet) handleAcknowledgement(packet uint64) {
 	_ = w.commit() // Recorded in w.failure.
 }
 
-// directSend is a call of SendDirectly or of a query, by both clocks: the monotonic one may stop in a suspension.
+// callTime is the time of a call by both clocks: the monotonic one may stop in a suspension, and the wall clock may step.
+type callTime struct{ monotonic, wall time.Time }
+
+func (w *wallet) readCallTime() callTime { return callTime{time.Now(), readWallClock(w.config)} }
+
+func (w *wallet) measureAge(call callTime) time.Duration {
+	return max(time.Since(call.monotonic), readWallClock(w.config).Sub(call.wall).Abs())
+}
+
+// directSend is a call of SendDirectly.
 type directSend struct {
-	orderNumber     uint64
-	monotonic, wall time.Time
+	orderNumber uint64
+	callTime
+}
+
+// noteCreation precedes the first commit of order.
+func (w *wallet) noteCreation(order *orderbook.Order) {
+	if w.packets.creationTimes == nil {
+		w.packets.creationTimes = make(map[uint64]callTime)
+	}
+	w.packets.creationTimes[order.Number] = w.readCallTime()
+}
+
+// wasCreatedOnline reports whether the link has worked since order was added, with no suspension in between.
+func (w *wallet) wasCreatedOnline(order *orderbook.Order) bool {
+	created, found := w.packets.creationTimes[order.Number]
+	if !found || w.measureAge(created)-time.Since(created.monotonic) > time.Second {
+		return false
+	}
+	workingSince := w.link.GetWorkingSince()
+	return !workingSince.IsZero() && !created.monotonic.Before(workingSince)
 }
 
 // noteDirectSend exempts order from the outage before this call. It does not outlast the session.
 func (w *wallet) noteDirectSend(order *orderbook.Order) {
-	w.packets.directSends = slices.DeleteFunc(w.packets.directSends, func(send directSend) bool { return !w.isRecentSend(send) })
-	w.packets.directSends = append(w.packets.directSends, directSend{order.Number, time.Now(), readWallClock(w.config)})
+	w.packets.directSends = slices.DeleteFunc(w.packets.directSends, func(send directSend) bool { return !w.isRecentSend(send.callTime) })
+	w.packets.directSends = append(w.packets.directSends, directSend{order.Number, w.readCallTime()})
 }
 
-func (w *wallet) isRecentSend(send directSend) bool {
-	return max(time.Since(send.monotonic), readWallClock(w.config).Sub(send.wall).Abs()) <= maxBriefOutage
-}
+func (w *wallet) isRecentSend(send callTime) bool { return w.measureAge(send) <= maxBriefOutage }
 
 // isDelayable reports whether an outage that ends now delays order. For one that is sent directly, the outage counts from
 // that call: the user has not chosen to send it at a later reconnection.
 func (w *wallet) isDelayable(order *orderbook.Order) bool {
-	return w.mayBeUnsent(order) && !slices.ContainsFunc(w.packets.directSends, func(send directSend) bool {
-		return send.orderNumber == order.Number && w.isRecentSend(send)
+	return w.mayBeUnsent(order) && !w.wasCreatedOnline(order) && !slices.ContainsFunc(w.packets.directSends, func(send directSend) bool {
+		return send.orderNumber == order.Number && w.isRecentSend(send.callTime)
 	})
 }
 

@@ -82,6 +82,7 @@ func (w *wallet) newOrder(order Order) *orderbook.Order {
 
 // commitOrder stores an order that was just added to the book. If that fails, the wallet does not show it.
 func (w *wallet) commitOrder(added *orderbook.Order) (Payment, error) {
+	w.noteCreation(added)
 	w.stageAccount()
 	if err := w.commit(); err != nil {
 		w.book.Orders = slices.DeleteFunc(w.book.Orders, func(other *orderbook.Order) bool { return other == added })

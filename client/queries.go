@@ -28,7 +28,7 @@ type queryState struct {
 	// nextIncomingFrom is the incomingFrom of a request that is newer than the statement of incomingCursor.
 	nextIncomingFrom uint64
 	// lastCall is the latest request, and leavesAt is Order.LeavesAt for it.
-	lastCall directSend
+	lastCall callTime
 	leavesAt uint64
 	// incomingCursor is set once a statement has fixed incomingEnd.
 	incomingCursor *pageCursor
@@ -120,7 +120,7 @@ func (w *wallet) requestQuery(includeIncoming bool) error {
 	if w.failure != nil {
 		return w.failure
 	}
-	w.queries.lastCall, w.queries.leavesAt = directSend{monotonic: time.Now(), wall: readWallClock(w.config)}, 0
+	w.queries.lastCall, w.queries.leavesAt = w.readCallTime(), 0
 	// A pending request is not restarted, or frequent calls would keep it from completing.
 	w.queries.balanceFrom = cmp.Or(w.queries.balanceFrom, w.packets.last+1)
 	if includeIncoming || !w.config.Offline && slices.ContainsFunc(w.carrier.codes, w.isUnreadSale) { // A balance alone can hide a fork that undid the sale.

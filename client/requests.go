@@ -2,7 +2,6 @@ package client
 
 import (
 	"slices"
-	"time"
 
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/wallet/orderbook"
@@ -24,41 +23,12 @@ type sentRequest struct {
 	transactions []ledger.Transaction
 }
 
-// haltDetector suspends transactions while the chain is halted. Otherwise every resend would wait at another
-// exit, and all would be uploaded when the chain resumes. The queue leaves as one merged transaction instead.
-type haltDetector struct {
-	height      uint64
-	changedAt   time.Time
-	sampleCount int
-	isHalted    bool
-}
-
-// update takes one sample per packet and returns the verdict of the previous one, because a header arrives
-// with a reply.
-func (d *haltDetector) update(height uint64, blockInterval time.Duration) (wasHalted bool) {
-	if d.sampleCount++; height != d.height || d.changedAt.IsZero() {
-		d.height, d.changedAt, d.sampleCount = height, time.Now(), 0
-	}
-	wasHalted = d.isHalted
-	d.isHalted = d.sampleCount >= haltSlots && time.Since(d.changedAt) > haltSlots*blockInterval-blockInterval/2
-	return wasHalted
-}
-
 // packetState is what the wallet knows about its payload packets.
 type packetState struct {
 	last             uint64
 	sent             []*sentRequest // oldest first
-	halt             haltDetector
 	turn, storedTurn turnRecord
-	// connectedAt is the monotonic time of the latest connected packet, or of Open until hasConnected.
-	connectedAt  time.Time
-	hasConnected bool
-	// builtAt is the wall clock at the previous packet, and acknowledgedCount the link's count then.
-	builtAt           time.Time
-	acknowledgedCount uint32
-	// scheduledTime is the link's at the previous packet.
-	scheduledTime time.Duration
-	directSends   []directSend
+	onlineState
 }
 
 // submitRequest calls submit once, with the request of the next payload packet or nil for cover. Every transaction
@@ -93,11 +63,12 @@ func (w *wallet) buildRequest() (request []byte) {
 	header, _ := w.link.GetLatestHeader()
 	w.clock.addAnchor(clockAnchor{header.Height, header.Slot})
 	if gap := w.takeScheduledGap(); w.checkOnline() {
-		w.advanceOnlineTime(header.Height, gap)
+		w.advanceOnlineTime(header, gap)
 	} else {
 		w.noteLostLink()
 	}
-	isHalted := w.packets.halt.update(header.Height, w.config.Network.genesis.Parameters.BlockInterval)
+	// In a halt every resend would show the account to an exit again. The queue leaves as one merged transaction instead.
+	isHalted := w.isChainHalted(header)
 	planned, isUrgent := w.selectQuery()
 	var items []outbox.Item
 	if !isUrgent && !isHalted {

@@ -75,6 +75,7 @@ type link interface {
 	GetScheduledTime() time.Duration
 	GetNetworkTime() time.Time
 	GetFirstSessionTime() time.Time
+	GetWorkingSince() time.Time
 }
 
 // unlock releases the mutex, and starts the goroutine of the queued callbacks unless it is running. A callback never

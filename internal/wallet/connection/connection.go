@@ -9,6 +9,7 @@
 package connection
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -61,6 +62,10 @@ type Connection struct {
 	heightAdvancedAt time.Time
 	// firstSessionAt is zero until an entry has accepted the phone.
 	firstSessionAt time.Time
+	// workingSince is the result of GetWorkingSince.
+	workingSince time.Time
+	// hasUnprovenSession is set from the first acknowledgement of a session until that of an onion.
+	hasUnprovenSession bool
 
 	entries  entrySelector
 	schedule schedule
@@ -266,12 +271,17 @@ func (c *Connection) handleTransport(now time.Time, data []byte) bool {
 		source.resumedAt = now
 	}
 	if !event.ArrivedAt.IsZero() {
+		if !source.isConfirmed && !c.hasUnprovenSession {
+			c.hasUnprovenSession = true
+			c.acknowledgedCount.Add(1)
+		}
 		if source.isConfirmed = true; !source.endpoint.isFallback {
 			c.entries.unconfirmedCount = 0
 		}
 	}
 	if len(event.Acknowledged) == message.UplinkSize {
-		source.unacknowledgedCount = 0
+		source.unacknowledgedCount, c.hasUnprovenSession = 0, false
+		c.workingSince = cmp.Or(c.workingSince, now)
 		c.acknowledgedCount.Add(1)
 		c.recordArrival(event)
 		c.reportAcknowledgement(event.Acknowledged)

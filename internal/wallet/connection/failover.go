@@ -1,6 +1,7 @@
 package connection
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"math/rand/v2"
@@ -379,6 +380,7 @@ func (c *Connection) adoptSession(now time.Time, adopted *session) {
 		c.firstSessionAt = now
 		c.notifyWalletOfHeader() // The header of a standby arrived before Status had a NetworkTime.
 	}
+	c.workingSince = cmp.Or(c.workingSince, state.lastRoundAt)
 	c.scheduleUDPRetry(now, adopted)
 	state.current, state.standby, state.refusal = adopted, nil, nil
 	state.attempts = slices.DeleteFunc(state.attempts, func(pending *attempt) bool { return !pending.provesHeight })

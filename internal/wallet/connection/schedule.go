@@ -211,7 +211,9 @@ func (c *Connection) sendPayload(now time.Time, packet *payloadPacket) {
 		packet.frame = c.sendOnion(now, sent, deadline)
 	}
 	packet.envelope = nil
-	c.entries.current.recordPayload(now)
+	if c.entries.current.recordPayload(now); c.entries.current.unacknowledgedCount > 1 {
+		c.workingSince = time.Time{}
+	}
 	c.usage.PacketsSent++
 }
 

@@ -79,6 +79,9 @@ func (c *Connection) sendSearchRound(now time.Time) time.Duration {
 		c.queryHeights(now, backupSockets)
 		return c.drawJitter(interval / 2 << min(round+1, maxBackoffDoublings))
 	case searchBackups:
+		if round > 0 && state.standby == nil {
+			c.workingSince = time.Time{}
+		}
 		if c.shouldQueryTarget(now) {
 			c.queryEntry(state.ranking[0], queryAvailability, targetSockets)
 		} else {

@@ -75,7 +75,7 @@ func (c *Connection) excludeLocalPause(stall time.Duration) {
 		for _, probe := range c.replies.answeredProbes {
 			probe.record.hasLateLoss, c.replies.isLastProbeLost = false, false
 		}
-		c.replies.answeredProbes = nil
+		c.replies.answeredProbes, c.workingSince = nil, time.Time{}
 	}
 	if current := state.current; current != nil && stall > minResponseTimeout/2 {
 		current.heightAt = current.heightAt.Add(stall)

@@ -134,7 +134,15 @@ func (c *Connection) GetParameters() chain.Parameters {
 	return *c.getParameters()
 }
 
-// GetAcknowledgedCount returns the number of onions that entries have acknowledged.
+// GetWorkingSince returns the local time since which entries have answered the phone, or zero if they do not.
+func (c *Connection) GetWorkingSince() time.Time {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.workingSince
+}
+
+// GetAcknowledgedCount returns the number of onions that entries have acknowledged. The first acknowledgement of a
+// session counts too, since a handshake is larger than an onion, but only once after each acknowledged onion.
 func (c *Connection) GetAcknowledgedCount() uint32 { return c.acknowledgedCount.Load() }
 
 // GetScheduledTime returns the sum of the scheduled gaps before the payload packets so far, including the one that the
