@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 )
 
@@ -217,14 +216,12 @@ func TestRevertedPaymentBehindOtherTransactionsReportsTheFork(t *testing.T) {
 }
 
 // A header cannot be linked to an earlier one, and a query that the user has not asked for would identify the phone.
-func TestKnownIssueForkIsMissedUntilTheBalanceIsRequested(t *testing.T) {
+func TestLimitForkIsMissedUntilTheBalanceIsRequested(t *testing.T) {
 	runWithRevertedIncoming(t, 1, func(n *testNetwork, seller *testPhone) {
 		seller.start()
 		time.Sleep(20 * slotLength)
-		var violation error
-		if !seller.GetHealth().IsForked {
-			violation = errors.New("the seller reports no fork, and lists a reverted payment")
+		if seller.GetHealth().IsForked {
+			n.t.Error("the seller reports a fork without a balance request, so it has sent a query")
 		}
-		knownissue.ExpectFailure(n.t, violation)
 	})
 }

@@ -12,8 +12,7 @@ erased key in a later roster stops with an error.
 transition. Now the validator's own blocks must have retired the key. The latest roster must also have the current format, since an earlier release may have
 readmitted the key in a roster that an old disk lacks. `TestTransitionAboveTheLastBlockErasesNoVoteKey`, `TestRemovalIsFinalOnlyInTheCurrentFormat`.
 
-**Open.** A validator that was offline at its removal now keeps its key. Members serve it no block, and a transition does not name its ancestors, so it has
-the same input as that holder. The offline case of the erasure test became `TestKnownIssueValidatorThatIsRemovedWhileOfflineKeepsItsVoteKey`.
+**Reversed.** That left the key of a validator that was offline at its removal. A transition now suffices: see fault-model-limits.md.
 
 **Limit.** No program can erase a backup, or the disk of a validator that never runs again. That remains an assumption.
 

@@ -6,7 +6,6 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/chain/chaintest"
-	"github.com/bilvana/mixledger/internal/lab/knownissue"
 )
 
 func newFormatNetwork(t *testing.T, format chain.Format, memberCount int) *chaintest.Network {
@@ -132,12 +131,14 @@ func TestRetiredKeysCertifyNoLaterHeader(t *testing.T) {
 }
 
 // A receipt of version 0.1.0 for the block of the change holds the same proof.
-func TestKnownIssueFormat1TransitionToAGrownRosterDoesNotVerify(t *testing.T) {
+func TestLimitFormat1TransitionToAGrownRosterDoesNotVerify(t *testing.T) {
 	network := newFormatNetwork(t, chain.Format1, 3)
 	var change chain.RosterChange
 	for index := 3; index < 10; index++ {
 		change.Upsert = append(change.Upsert, network.GetValidator(fmt.Sprint("v", index)).Member)
 	}
 	network.Commit(t, chain.Actions{Change: network.Approve(t, change)})
-	knownissue.ExpectFailure(t, network.Genesis.VerifyHeader(network.Scheme, network.Proof, network.Transitions))
+	if network.Genesis.VerifyHeader(network.Scheme, network.Proof, network.Transitions) == nil {
+		t.Error("the header verifies without a quorum of the new roster")
+	}
 }

@@ -84,12 +84,10 @@ func (n *Node) checkRetiredKeys(roster *chain.Roster, change chain.RosterChange)
 	return nil
 }
 
-// isRemovalFinal reports whether the validator's own blocks have retired its key, and no roster can admit it again. A
-// transition above the last block may be of another chain. An earlier release may have readmitted the key in a roster
-// after latest, unless that has the current format.
+// isRemovalFinal reports whether a certified transition has retired the validator's key, and no roster can admit it again.
+// Before chain.Format4, a roster after latest may have readmitted it. After a known fork, the operators may abandon latest.
 func (n *Node) isRemovalFinal(latest *chain.Roster) bool {
-	key := n.signer.publicKey
-	return latest.Format == chain.CurrentFormat && n.isRetired(n.chainState.Load().Directory.Roster, key) && n.isRetired(latest, key)
+	return latest.Format >= chain.Format4 && !n.replicaStatus.Load().Forked && n.isRetired(latest, n.signer.publicKey)
 }
 
 // eraseRetiredKey erases the vote key once the validator has been removed and safe to stop for erasureDelay.

@@ -4,19 +4,19 @@ import (
 	"testing"
 
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/mixnet/mix"
+	"github.com/bilvana/mixledger/internal/consensus/replica"
 )
 
-// An earlier release may have readmitted the key in a roster that the validator does not know.
-func TestRemovalIsFinalOnlyInTheCurrentFormat(t *testing.T) {
+func TestRemovalIsFinalOnlyFromFormat4AndWithoutAKnownFork(t *testing.T) {
 	key := chain.VoteKey{1}
-	for format, expected := range map[chain.Format]bool{chain.Format3: false, chain.CurrentFormat: true} {
+	for _, c := range []struct {
+		format             chain.Format
+		isForked, expected bool
+	}{{chain.Format3, false, false}, {chain.Format4, false, true}, {chain.CurrentFormat, true, false}} {
 		n := &Node{genesis: &chain.Genesis{Members: []chain.Member{{VoteKey: key}}}, signer: &voteSigner{publicKey: key}}
-		roster := new(chain.Roster)
-		roster.Format = format
-		n.chainState.Store(&mix.ChainState{Directory: &chain.Directory{Roster: roster}})
-		if actual := n.isRemovalFinal(roster); actual != expected {
-			t.Errorf("format %d: isRemovalFinal is %v, expected %v", format, actual, expected)
+		n.replicaStatus.Store(&replica.Status{Forked: c.isForked})
+		if actual := n.isRemovalFinal(&chain.Roster{Protocol: chain.Protocol{Format: c.format}}); actual != c.expected {
+			t.Errorf("%+v: isRemovalFinal is %v", c, actual)
 		}
 	}
 }

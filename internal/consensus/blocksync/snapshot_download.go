@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
-	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
@@ -95,7 +94,7 @@ func (c *Client) isDecodingDeferred(d *download) bool {
 // contradictsCommonOffer reports whether a third of the stake has offered another content for the complete snapshot d.
 func (c *Client) contradictsCommonOffer(d *download) bool {
 	offer, found := c.findCommonOffer(d)
-	if !found || offer.ContentHash == (chain.Hash{}) {
+	if !found {
 		return false
 	}
 	contentHash, err := hashContent(io.NewSectionReader(d.file, 0, int64(d.size)))

@@ -91,7 +91,7 @@ type SnapshotOffer struct {
 	Height      uint64
 	Size        int
 	RosterEpoch uint32
-	// ContentHash is the SHA-256 of the content, or zero if it is unknown.
+	// ContentHash is the SHA-256 of the content.
 	ContentHash chain.Hash
 }
 

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/consensus/signer"
 	"github.com/bilvana/mixledger/internal/consensus/tendermint"
-	"github.com/bilvana/mixledger/internal/lab/knownissue"
 )
 
 // TestRepairBeforeTheProbeDoesNotHideTheLock has 1 of 4 faulty validators and one restored backup. An honest peer
@@ -127,13 +125,11 @@ func TestRepairedLockDoesNotHaltTheChain(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRollbackWithinAHeightHaltsThreeOfFourValidators(t *testing.T) {
+func TestLimitRollbackWithinAHeightHaltsThreeOfFourValidators(t *testing.T) {
 	n, _, _, _, height := restartLockedValidator(t, true)
-	var violation error
-	if n.runFor(5 * time.Minute); n.getHeight() < height {
-		violation = fmt.Errorf("the height is %d, expected %d", n.getHeight(), height)
+	if n.runFor(5 * time.Minute); n.getHeight() >= height {
+		t.Errorf("the height is %d, expected a halt below %d", n.getHeight(), height)
 	}
-	knownissue.ExpectFailure(t, violation)
 }
 
 // restartLockedValidator stops crashed, and restarts restored once it has locked a block of height. If isRolledBack

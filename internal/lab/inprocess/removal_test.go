@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/node"
 	"github.com/bilvana/mixledger/internal/storage/store"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
@@ -101,31 +100,24 @@ func TestRemovedValidatorErasesItsVoteKey(t *testing.T) {
 	})
 }
 
-// removeWhileOffline removes validator 3 while it is stopped, runs it for three minutes, and returns the error of
-// loading its vote key.
-func (n *Network) removeWhileOffline() error {
-	n.StopValidators(3)
-	n.submitChange(chain.RosterChange{Remove: []string{n.Genesis.Members[3].Name}})
-	n.StartValidators(3)
-	n.WaitForStatus(3, "its removal", func(status node.Status) bool { return status.Removed && status.MayStop() })
-	time.Sleep(3 * time.Minute)
-	_, err := node.LoadVoteKey(n.Validators[3].Directory)
-	return err
-}
-
-// The validator gets no block, so the transition could equally be of another chain.
-func TestTransitionAboveTheLastBlockErasesNoVoteKey(t *testing.T) {
-	Run(t, 4, func(_ *testing.T, n *Network) { n.RequireNoError(n.removeWhileOffline()) })
-}
-
-func TestKnownIssueValidatorThatIsRemovedWhileOfflineKeepsItsVoteKey(t *testing.T) {
-	var violation error
-	Run(t, 4, func(_ *testing.T, n *Network) {
-		if err := n.removeWhileOffline(); !errors.Is(err, node.ErrKeyErased) {
-			violation = errors.Join(errors.New("the vote key is not erased"), err)
+// The validator gets no block, only the certified transition.
+func TestValidatorThatIsRemovedWhileOfflineErasesItsVoteKey(t *testing.T) {
+	Run(t, 4, func(t *testing.T, n *Network) {
+		n.StopValidators(3)
+		n.submitChange(chain.RosterChange{Remove: []string{n.Genesis.Members[3].Name}})
+		n.StartValidators(3)
+		n.WaitForStatus(3, "its removal", func(status node.Status) bool { return status.Removed && status.MayStop() })
+		time.Sleep(3 * time.Minute)
+		if _, err := node.LoadVoteKey(n.Validators[3].Directory); !errors.Is(err, node.ErrKeyErased) {
+			t.Fatalf("LoadVoteKey returned %v, expected %v", err, node.ErrKeyErased)
+		}
+		n.StopValidators(3)
+		n.StartValidators(3)
+		time.Sleep(time.Minute)
+		if status := n.GetStatus(3); !status.KeyErased || !status.MayStop() {
+			t.Errorf("after a start KeyErased is %v and MayStop is %v, expected both", status.KeyErased, status.MayStop())
 		}
 	})
-	knownissue.ExpectFailure(t, violation)
 }
 
 // The new roster consists of validators that get only lookups from the old one.
@@ -207,11 +199,13 @@ func resumeChainBeforeRemovals(t *testing.T, runTime time.Duration) (violation e
 }
 
 // A validator cannot tell that its removal is on a chain which the operators will abandon.
-func TestKnownIssueKeysErasedOnAnAbandonedChainPreventTheRecovery(t *testing.T) {
+func TestLimitKeysErasedOnAnAbandonedChainPreventTheRecovery(t *testing.T) {
 	if err := resumeChainBeforeRemovals(t, 30*time.Second); err != nil {
 		t.Fatalf("before the erasure the recovery returned %v, expected nil", err)
 	}
-	knownissue.ExpectFailure(t, resumeChainBeforeRemovals(t, 3*time.Minute))
+	if err := resumeChainBeforeRemovals(t, 3*time.Minute); !errors.Is(err, node.ErrKeyErased) {
+		t.Errorf("after the erasure the recovery returned %v, expected %v", err, node.ErrKeyErased)
+	}
 }
 
 func TestChangeThatPublishesAnErasedMixKeyIsRefused(t *testing.T) {

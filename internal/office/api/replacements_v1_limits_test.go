@@ -4,17 +4,18 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/office/api"
 	"github.com/bilvana/mixledger/internal/office/api/apitest"
 )
 
-func TestKnownIssueLostFormat1BlockStopsEnrolment(t *testing.T) {
+func TestLimitLostFormat1BlockStopsEnrolment(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := apitest.Start(t, 2)
 		executeApproved(t, network, ledger.UnsignedTransaction{Kind: ledger.KindIssue, Outputs: []ledger.Output{{Amount: 1}}})
 		_, err := api.NewFormat1Lookup(&unreadableBackend{Backend: network, isUnreadable: true})(apitest.DerivePublicKey("new phone"))
-		knownissue.ExpectFailure(t, err)
+		if err == nil {
+			t.Error("the lookup succeeds, although the lost block may hold a replacement of the key")
+		}
 	})
 }
