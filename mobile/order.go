@@ -2,6 +2,7 @@ package mobile
 
 import (
 	"errors"
+	"strings"
 
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/amount"
@@ -77,6 +78,10 @@ type ListOptions struct {
 	DecimalSeparator string
 	// CommasSeparateColumns reads an unquoted 12,50 as the amount 12 and the next column.
 	CommasSeparateColumns bool
+	// Ignored holds the keys of the summary's ambiguities that the user ignores, separated by spaces.
+	Ignored string
+	// Total is what the user intends to pay, such as "225.50 USD". It is required if the summary has needs_total.
+	Total string
 }
 
 // NewListOptions returns options with no choice made.
@@ -98,6 +103,7 @@ func (w *Wallet) ParseList(data []byte, options *ListOptions) *List {
 	parsed, err := payout.ReadList(data, payout.Options{
 		Currency: w.currency, IsForm: true, Worksheet: options.Worksheet, AccountColumn: options.AccountColumn, AmountColumn: options.AmountColumn,
 		Separator: amount.ParseSeparator(options.DecimalSeparator), CommasSeparateColumns: options.CommasSeparateColumns,
+		Ignored: strings.Fields(options.Ignored),
 	})
 	if err == nil {
 		err = wallet.CheckListSize(len(parsed.Rows))
@@ -106,7 +112,7 @@ func (w *Wallet) ParseList(data []byte, options *ListOptions) *List {
 	if choice, ok := errors.AsType[*payout.ChoiceError](err); ok {
 		list.worksheets, list.columns = choice.Worksheets, choice.Columns
 	} else if err == nil {
-		list.outputs, list.err = parsed.ListOutputs(), parsed.Validate()
+		list.outputs, list.err = parsed.ListOutputs(), parsed.ValidateWithTotal(w.currency, options.Total)
 	}
 	return list
 }

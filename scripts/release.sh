@@ -12,7 +12,6 @@ for target in linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64; d
   # With a directory as -o, go build adds .exe for Windows.
   CGO_ENABLED=0 GOOS=${target%-*} GOARCH=${target#*-} go build -trimpath -ldflags="-s -X main.version=$version" -o "dist/$name/" ./cmd/mixledger
   cp -r LICENSE README.md CHANGELOG.md deploy docs journal scenarios "dist/$name"
-  cp internal/ledger/amount/cldr/LICENSE "dist/$name/LICENSE-CLDR"
   tar -C dist -czf "dist/$name.tar.gz" "$name"
   rm -r "dist/$name"
 done

@@ -18,34 +18,41 @@ type listFlags struct {
 	Encoding         string `group:"File layout" placeholder:"NAME" help:"Encoding of a CSV file that is not UTF-8, such as windows-1256."`
 	DecimalSeparator string `group:"File layout" enum:"detect,point,comma" default:"detect" help:"One of ${enum}."`
 
-	CommasSeparateColumns bool `group:"File layout" help:"Read an unquoted 12,50 as the amount 12 and the next column."`
+	CommasSeparateColumns bool     `group:"File layout" help:"Read an unquoted 12,50 as the amount 12 and the next column."`
+	Ignore                []string `group:"File layout" placeholder:"MARK" help:"Pay the rows that MARK singles out: column-LETTER, colours or repeated-references. Repeatable."`
 }
 
 func (f *listFlags) readList(currency amount.Currency) (*payout.List, error) {
 	return payout.ReadFile(f.File, payout.Options{
 		Currency: currency, AccountColumn: f.AccountColumn, AmountColumn: f.AmountColumn, ReferenceColumn: f.ReferenceColumn,
 		Worksheet: f.Sheet, Encoding: f.Encoding, Separator: amount.ParseSeparator(f.DecimalSeparator),
-		CommasSeparateColumns: f.CommasSeparateColumns,
+		CommasSeparateColumns: f.CommasSeparateColumns, Ignored: f.Ignore,
 	})
 }
 
+// readValidList is for a command that compares the rows with an approval, which has settled their ambiguities.
 func (f *listFlags) readValidList(currency amount.Currency) (*payout.List, error) {
 	list, err := f.readList(currency)
 	if err != nil {
 		return nil, err
 	}
 	fmt.Fprintln(os.Stderr, "Read:", list.Source)
-	for _, notice := range list.Notices {
-		fmt.Fprintln(os.Stderr, "Note:", notice)
-	}
-	return list, list.Validate()
+	printNotes(list.Notices)
+	return list, list.ValidateRows()
 }
 
-// reviewList is readValidList for a command whose user decides whether to pay the list.
-func (f *listFlags) reviewList(currency amount.Currency) (*payout.List, error) {
-	list, err := f.readValidList(currency)
-	if err == nil {
-		fmt.Fprint(os.Stderr, payout.FormatUninterpreted(list.Uninterpreted))
+func printNotes(notes []string) {
+	for _, note := range notes {
+		fmt.Fprintln(os.Stderr, "Note:", note)
 	}
-	return list, err
+}
+
+// printUninterpreted shows what a user who decides whether to pay list must read. A footer can hold the total.
+func printUninterpreted(list *payout.List) {
+	for _, ambiguity := range list.Ambiguities {
+		if ambiguity.IsIgnored {
+			fmt.Fprintln(os.Stderr, ambiguity.Message)
+		}
+	}
+	fmt.Fprint(os.Stderr, payout.FormatUninterpreted(list.Uninterpreted))
 }

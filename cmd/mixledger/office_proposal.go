@@ -109,9 +109,10 @@ func (f *approvalFlags) reviewProposal(ctx context.Context, proposal *office.Pro
 	return f.session.ReviewAction(ctx, proposal.Action)
 }
 
-// approveProposal shows proposal, asks for confirmation, signs it and writes it to path.
-func (f *approvalFlags) approveProposal(ctx context.Context, proposal *office.Proposal, path string) error {
+// approveProposal shows proposal and ownNotes, asks for confirmation, signs it and writes it to path.
+func (f *approvalFlags) approveProposal(ctx context.Context, proposal *office.Proposal, path string, ownNotes ...string) error {
 	notes, err := f.reviewProposal(ctx, proposal)
+	notes = append(slices.DeleteFunc(notes, func(note string) bool { return slices.Contains(ownNotes, note) }), ownNotes...)
 	if err == nil && proposal.IsPayoutApproval() && len(proposal.Approvals) == 0 {
 		proposal.Notes = append(proposal.Notes, notes...)
 	}
@@ -219,6 +220,8 @@ func (f *proposalFlags) proposeAction(ctx context.Context, needsValidator bool, 
 
 type officeApproveCommand struct {
 	Proposal string `arg:"" help:"Proposal file."`
+	statementFlags
+	previousFlag
 	approvalFlags
 }
 
@@ -228,6 +231,20 @@ func (c *officeApproveCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		return c.approveProposal(ctx, proposal, c.Proposal)
+		if !proposal.IsPayoutApproval() {
+			if c.Rows+c.Total+c.Previous != "" {
+				return fmt.Errorf("--rows, --total and --previous are for a payout, but %s proposes %q", c.Proposal, proposal.Kind)
+			}
+			return c.approveProposal(ctx, proposal, c.Proposal)
+		}
+		statement, err := c.readStatement(ctx, c.currency, c.Yes)
+		if err != nil {
+			return err
+		}
+		comparison, err := c.comparePrevious(c.genesis, proposal.Action)
+		if err = cmp.Or(proposal.CheckStatement(statement), err); err != nil {
+			return err
+		}
+		return c.approveProposal(ctx, proposal, c.Proposal, comparison.ListNotes(c.currency)...)
 	})
 }

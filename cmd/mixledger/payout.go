@@ -18,8 +18,8 @@ import (
 )
 
 type payoutCommand struct {
-	Check   payoutCheckCommand   `cmd:"" help:"List every bad row of a CSV or XLSX file, and print the row count and total. Works offline."`
-	Approve payoutApproveCommand `cmd:"" help:"Sign a file's exact rows. Two approvers each run this. Works offline."`
+	Check   payoutCheckCommand   `cmd:"" help:"For the author of a CSV or XLSX file: list every bad row, and print the row count and total. Works offline."`
+	Approve payoutApproveCommand `cmd:"" help:"Sign a file's exact rows, if they match the row count and total that you state. Two approvers each run this. Works offline."`
 	Diff    payoutDiffCommand    `cmd:"" help:"Write every row that a proposal adds, removes or changes as CSV. Works offline."`
 	Run     payoutRunCommand     `cmd:"" help:"Pay an approved file. Exits 0 only if the payout is complete. Safe to repeat, from any machine."`
 	Report  payoutReportCommand  `cmd:"" help:"Write each row's current state as CSV."`
@@ -49,8 +49,8 @@ func (c *payoutCheckCommand) Run() error {
 	}
 	list, err := c.readList(currency)
 	check := payout.NewCheck(currency, list, err)
-	if len(check.Problems) > 0 && err == nil {
-		err = fmt.Errorf("%s is refused; problems: %d", c.File, len(check.Problems))
+	if !check.Valid && err == nil {
+		err = fmt.Errorf("%s is refused; problems: %d, ambiguities: %d", c.File, len(check.Problems), len(check.Ambiguities))
 	}
 	if c.JSON {
 		return errors.Join(err, printJSON(check))
@@ -70,6 +70,8 @@ type payoutApproveCommand struct {
 	Repeats  []string          `sep:"none" placeholder:"NAME" help:"A payout whose rows are paid again, such as last week's; it covers those that it repeats. A name, or id:ID. Offline it needs --known-block. Repeatable."`
 	Correct  bool              `help:"Correct the payout of this name, although it has paid some of these rows. They are not paid again."`
 	Replaces string            `placeholder:"FILE" help:"For a correction without --api: the proposal of the payout's current approval."`
+	statementFlags
+	previousFlag
 	approvalFlags
 	expiryFlag
 }
@@ -79,7 +81,7 @@ func (c *payoutApproveCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return c.useLedger(ctx, false, func() error {
-		list, err := c.reviewList(c.currency)
+		list, statement, err := c.readStatedList(ctx)
 		if err != nil {
 			return err
 		}
@@ -94,6 +96,11 @@ func (c *payoutApproveCommand) Run(ctx context.Context) error {
 		proposal, err := office.ReadProposal(c.genesis, c.Proposal)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
+		}
+		if proposal != nil && proposal.IsPayoutApproval() { // A later refusal describes the proposal.
+			if err := proposal.CheckStatement(statement); err != nil {
+				return fmt.Errorf("your file differs from the one that the first approver signed in %s, where %w", c.Proposal, err)
+			}
 		}
 		name, err := c.session.ResolveName(ctx, c.Name, earlier, proposal)
 		if err != nil {
@@ -114,8 +121,29 @@ func (c *payoutApproveCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		return c.approveProposal(ctx, proposal, c.Proposal)
+		comparison, err := c.comparePrevious(c.genesis, action)
+		if err != nil {
+			return err
+		}
+		return c.approveProposal(ctx, proposal, c.Proposal, comparison.ListNotes(c.currency)...)
 	})
+}
+
+// readStatedList returns the file's rows if they match the approver's statement, and shows no count or total before that.
+func (c *payoutApproveCommand) readStatedList(ctx context.Context) (list *payout.List, statement payout.Statement, err error) {
+	if list, err = c.readValidList(c.currency); err == nil {
+		err = list.Validate()
+	}
+	if err == nil {
+		statement, err = c.readStatement(ctx, c.currency, c.Yes)
+	}
+	if err == nil {
+		err = statement.Check(list.ListOutputs())
+	}
+	if err == nil {
+		printUninterpreted(list)
+	}
+	return list, statement, err
 }
 
 func (c *payoutApproveCommand) applyFlags(action office.Action) office.Action {
@@ -182,6 +210,7 @@ func (c *payoutApproveCommand) readReplaced() (*office.Proposal, error) {
 
 type payoutDiffCommand struct {
 	Proposal string `arg:"" help:"Proposal file from payout approve."`
+	Previous string `placeholder:"FILE" help:"The proposal of another payout to compare with; default: the approval that a correction replaces."`
 	outputFlag
 	genesisFlag
 }
@@ -190,12 +219,16 @@ func (c *payoutDiffCommand) Run() error {
 	if err := c.loadGenesis(); err != nil {
 		return err
 	}
-	proposal, err := office.ReadProposal(c.genesis, c.Proposal)
+	proposal, err := readPayoutProposal(c.genesis, c.Proposal)
 	if err != nil {
 		return err
 	}
-	if !proposal.IsPayoutApproval() {
-		return fmt.Errorf("%s proposes %q, not a payout", c.Proposal, proposal.Kind)
+	if c.Previous != "" {
+		previous, err := readPayoutProposal(c.genesis, c.Previous)
+		if err != nil {
+			return err
+		}
+		proposal.SetReplaced(previous)
 	}
 	return c.writeOutput(func(output io.Writer) error { return proposal.WriteRowChanges(output, c.currency) })
 }

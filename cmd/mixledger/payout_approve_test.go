@@ -18,13 +18,7 @@ import (
 )
 
 func TestSecondApproverIsRefusedIfTheirCommandDiffers(t *testing.T) {
-	t.Chdir(t.TempDir())
-	genesis, _, _ := apitest.NewGenesis(4)
-	data, err := genesis.Encode()
-	if err := errors.Join(err, os.WriteFile("genesis.json", data, 0o600), os.WriteFile("week.csv", []byte("account,amount\n100202,15\n"), 0o600),
-		keyfile.Write("1.key", apitest.DeriveKey("approver-1")), keyfile.Write("2.key", apitest.DeriveKey("approver-2"))); err != nil {
-		t.Fatal(err)
-	}
+	genesis := prepareOfflineApprovers(t, map[string]string{"week.csv": "account,amount\n100202,15\n"})
 	const payers, swappedPayers, correction = "--payer 100008,100105", "--payer 100105,100008", " --replaces 0.proposal"
 	knownBlock := " --known-block " + office.FormatKnownBlock(genesis, 7)
 	for index, step := range []struct{ firstFlags, secondFlags, expectedError string }{
@@ -50,7 +44,7 @@ func TestSecondApproverIsRefusedIfTheirCommandDiffers(t *testing.T) {
 		{payers + knownBlock, payers, "--known-block"},
 		{payers + knownBlock, payers + knownBlock, ""},
 	} {
-		const command = "payout approve week.csv --name week --genesis genesis.json --yes --proposal %d.proposal --key %d.key %s"
+		const command = "payout approve week.csv --name week --genesis genesis.json --yes --rows 1 --total 15XTS --proposal %d.proposal --key %d.key %s"
 		if err := runCommandLine(t, fmt.Sprintf(command, index, 1, step.firstFlags)); err != nil {
 			t.Fatal(err)
 		}
@@ -155,7 +149,7 @@ func TestOfflineRepeatsAreSignedOnlyWithAKnownBlock(t *testing.T) {
 		old.Approve(genesis, apitest.DeriveKey("approver-1")), old.Write("old.proposal")); err != nil {
 		t.Fatal(err)
 	}
-	const flags = " --genesis genesis.json --yes"
+	const flags = " --genesis genesis.json --yes --rows 1 --total 15XTS"
 	const approve = "payout approve week.csv --name next --payer 100008 --repeats week" + flags
 	for _, command := range []string{
 		approve + " --key 1.key --proposal next.proposal", approve + " --key 2.key --proposal old.proposal", "office approve old.proposal --key 2.key" + flags,

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/client"
+	"github.com/bilvana/mixledger/internal/office/payout"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 	"github.com/bilvana/mixledger/internal/wallet"
 )
@@ -224,6 +225,7 @@ type walletPayListCommand struct {
 	listFlags
 	Payout   string `placeholder:"NAME" help:"Name of an approved payout. The ledger then skips accounts that anyone has paid under it."`
 	Corrects string `xor:"repeat" placeholder:"ID" help:"The payment that first paid this file. Pay only the accounts that have got nothing, by default under that payment's payout."`
+	Total    string `placeholder:"'AMOUNT CODE'" help:"The total that you intend to pay, such as '225.50 USD'. Required if the file has text outside its table."`
 	repeatFlag
 	paymentIDFlag
 	paymentFlags
@@ -237,8 +239,14 @@ func (c *walletPayListCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	list, err := c.reviewList(reply.Currency)
+	list, err := c.readValidList(reply.Currency)
 	if err != nil {
+		return err
+	}
+	printUninterpreted(list)
+	if err := list.ValidateWithTotal(reply.Currency, c.Total); errors.Is(err, payout.ErrTotalNeeded) {
+		return fmt.Errorf("%w: --total 'AMOUNT CODE'", err)
+	} else if err != nil {
 		return err
 	}
 	if err := wallet.CheckListSize(len(list.Rows)); err != nil {

@@ -179,7 +179,7 @@ func TestApproverIsToldOfARepeatedPayoutAndOfUnknownAccounts(t *testing.T) {
 			"3 of these rows, 300.00 XTS, are already paid, last on 2000-01-01T00:00:30Z; this approval pays only 1 rows": NewPayoutAction("week 2", []uint32{0}, buildList(2, 4)),
 		} {
 			notes, err := office.ReviewAction(t.Context(), action)
-			if err != nil || len(notes) != 1 || !strings.Contains(notes[0], expected) {
+			if notes = omitComparison(notes); err != nil || len(notes) != 1 || !strings.Contains(notes[0], expected) {
 				t.Errorf("%s gave %q, %v; expected %q", action.PayoutName, notes, err, expected)
 			}
 		}

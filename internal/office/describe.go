@@ -1,9 +1,7 @@
 package office
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -16,6 +14,9 @@ import (
 
 // maxListedRows bounds the rows that a description or an error names.
 const maxListedRows = 20
+
+// largestRowCount is the number of largest amounts that a description names.
+const largestRowCount = 5
 
 func formatSlot(genesis *chain.Genesis, slot uint64) string {
 	return genesis.GetSlotStart(slot).UTC().Format(time.RFC3339)
@@ -113,6 +114,9 @@ func (d *description) addPayout(action Action) {
 	d.addLine("Rows", "%d", len(action.Outputs))
 	d.addLine("Total", "%s", d.formatTotal(action.Outputs))
 	d.addLine("Digest", "%s", payout.ComputeDigest(action.Outputs))
+	for _, output := range ListLargestRows(action.Outputs, largestRowCount) {
+		d.addLine("Largest", "%s, %s", ledger.FormatAccount(output.Recipient), d.currency.FormatWithCode(output.Amount))
+	}
 	for _, name := range action.listRepeats() {
 		d.addLine("Repeats", "%q: rows that it, or a payout that it repeats, has paid are paid again", name)
 	}
@@ -135,37 +139,7 @@ func (d *description) addPayout(action Action) {
 	for _, payer := range subtractAccounts(replaced.Payers, action.Payers) {
 		d.addLine("Removed", "payer %s", ledger.FormatAccount(payer))
 	}
-	d.addRowChanges(action.ListRowChanges())
-}
-
-// addRowChanges counts all changes and names the largest.
-func (d *description) addRowChanges(changes []RowChange) {
-	var addedCount, removedCount int
-	for _, change := range changes {
-		if change.Before == 0 {
-			addedCount++
-		} else if change.After == 0 {
-			removedCount++
-		}
-	}
-	d.addLine("Difference", "%d rows added, %d removed, %d changed", addedCount, removedCount, len(changes)-addedCount-removedCount)
-	computeSize := func(change RowChange) uint64 {
-		return max(change.Before, change.After) - min(change.Before, change.After)
-	}
-	slices.SortFunc(changes, func(a, b RowChange) int {
-		return cmp.Or(cmp.Compare(computeSize(b), computeSize(a)), cmp.Compare(a.Recipient, b.Recipient))
-	})
-	for _, change := range changes[:min(len(changes), maxListedRows)] {
-		switch account := ledger.FormatAccount(change.Recipient); {
-		case change.Before == 0:
-			d.addLine("Added", "%s, %s", account, d.currency.FormatWithCode(change.After))
-		case change.After == 0:
-			d.addLine("Removed", "%s, %s", account, d.currency.FormatWithCode(change.Before))
-		default:
-			d.addLine("Changed", "%s, from %s to %s", account, d.currency.Format(change.Before), d.currency.FormatWithCode(change.After))
-		}
-	}
-	if len(changes) > maxListedRows {
-		d.addLine("Not shown", "%d differences that are no larger; mixledger payout diff lists all", len(changes)-maxListedRows)
+	for _, line := range CompareRows(action.PayoutName, replaced.Outputs, action.Outputs).listLines(d.currency) {
+		d.addLine(line[0], "%s", line[1])
 	}
 }

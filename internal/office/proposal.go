@@ -54,7 +54,7 @@ type Action struct {
 func NewPayoutAction(name string, payers []uint32, list *payout.List) Action {
 	notes := slices.Clone(list.Notices)
 	if len(list.Uninterpreted) > 0 { // An approver can sign without the file.
-		notes = append(notes, "the file has other text or colours, which do not change what is paid; `payout check` shows them")
+		notes = append(notes, "the file has other text, which does not change what is paid")
 	}
 	return Action{
 		Kind: ledger.KindFundPayout, PayoutName: name, Account: payers[0], Notes: notes,

@@ -192,8 +192,22 @@ func (o *Office) describeRepeats(ctx context.Context, repeats []system.Repeat, a
 // formatPaidRows describes what record, the payout of repeat, has paid of the rows in added. Deleted rows cannot be compared.
 func formatPaidRows(record *system.Payout, repeat system.Repeat, added *system.Payout, lastPayment string) string {
 	if !record.HasOnlyDigest() {
-		_, paidCount, payableCount := record.CountEqualRows(added)
-		return fmt.Sprintf("has paid %d of these %d rows%s, and can pay %d more", paidCount, added.ApprovedCount, lastPayment, payableCount)
+		var paidCount, changedCount, payableCount int
+		for recipient, row := range added.ListRows() {
+			switch earlier := record.GetRow(recipient); {
+			case earlier.Paid && !earlier.Reversed && earlier.Amount == row.Amount:
+				paidCount++
+			case earlier.Paid && !earlier.Reversed:
+				changedCount++
+			case !earlier.Paid && !record.Closed && earlier.Amount == row.Amount:
+				payableCount++
+			}
+		}
+		text := fmt.Sprintf("has paid %d of these %d rows%s, and can pay %d more", paidCount, added.ApprovedCount, lastPayment, payableCount)
+		if changedCount > 0 {
+			text += fmt.Sprintf("; it has paid another amount to %d of the accounts", changedCount)
+		}
+		return text
 	}
 	text := fmt.Sprintf("has paid %d rows%s, which the ledger no longer lists", record.PaidCount, lastPayment)
 	if repeat.LatestRowCount == 0 && repeat.UncoveredRowCount == 0 { // Only the name is similar.

@@ -36,7 +36,7 @@ func TestFileThatSharesOneRowWithAPayoutNeedsItsName(t *testing.T) {
 		_, err = office.ReviewAction(t.Context(), action)
 		requireError(t, err, paid)
 		action.Repeats = run.Name
-		if notes, err := office.ReviewAction(t.Context(), action); err != nil || len(notes) != 1 || !strings.Contains(notes[0], paid) {
+		if notes, err := office.ReviewAction(t.Context(), action); err != nil || len(omitComparison(notes)) != 1 || !strings.Contains(notes[0], paid) {
 			t.Errorf("next week's file gave %q, %v; expected a note", notes, err)
 		}
 	})
@@ -74,7 +74,7 @@ func TestRepeatsFlagHidesNoOverlapWithAnEarlierPayout(t *testing.T) {
 		requireRepeatRefusal(t, office, action, `with --repeats "east" --repeats "week 2"`)
 
 		action.SetRepeats([]string{"east", "week 2"})
-		if notes, err := office.ReviewAction(t.Context(), action); err != nil || len(notes) != 2 {
+		if notes, err := office.ReviewAction(t.Context(), action); err != nil || len(omitComparison(notes)) != 2 {
 			t.Errorf("the review gave %q, %v; expected a note on each payout", notes, err)
 		}
 		requireNoError(t, submitAction(t, office, action))

@@ -57,6 +57,9 @@ func (o *Office) ReviewAction(ctx context.Context, action Action) (notes []strin
 	case action.IsPayoutApproval(): // An earlier kind names no payout, so any repetition needs a new proposal.
 		notes, err = o.reviewRepeats(ctx, action)
 		notes = append(o.reviewCorrection(action, record), notes...)
+		if api.IgnoreIncomplete(err) == nil {
+			notes = append(notes, o.describePrevious(ctx, action)...)
+		}
 	case action.Kind == ledger.KindClosePayout && record.IsApproved() && !record.Closed:
 		notes = []string{o.DescribePayout(record) + " Closing returns that to " + describeSource(record) + "."}
 	case action.Kind == ledger.KindClosePayout:
@@ -200,6 +203,15 @@ func (o *Office) reviewCorrection(action Action, record api.Payout) []string {
 		notes = append(notes, "the payout began before format 3: its payers pay from their own balances")
 	}
 	return notes
+}
+
+// describePrevious returns ComparePrevious as notes. Its failure is a note too, since the ledger's checks do not need it.
+func (o *Office) describePrevious(ctx context.Context, action Action) []string {
+	comparison, err := o.ComparePrevious(ctx, action)
+	if err != nil {
+		return []string{"the rows are not compared with the previous payout: " + err.Error()}
+	}
+	return comparison.ListNotes(amount.GetCurrency(o.Client.Genesis))
 }
 
 // listUnknownAccounts returns a note on the accounts that do not exist. The ledger decides when the action executes.

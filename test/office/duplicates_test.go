@@ -195,24 +195,15 @@ func TestEndToEndNothingIsPaidTwice(t *testing.T) {
 		requireNoError(t, file.SaveAs(filepath.Join(m.directory, "week.xlsx")))
 		requireText(t, m.runRefusedCommand(approve, "week.xlsx", "hidden", office, "hidden.proposal"), "row 3: the row is hidden")
 	})
-	runCase("uninterpreted remark", func(t *testing.T, m *machine) {
-		m.writeFile("week.csv", fmt.Sprintf("account,amount,note\n%s,5.17,left the camp\n", account(12)))
-		requireText(t, m.runCommand("payout check week.csv"), `"left the camp" in row 2`)
-		requireText(t, m.runRefusedCommand(strings.TrimSuffix(approve, " --yes"), "week.csv", "remark", office, "remark.proposal"), `"left the camp" in row 2`)
-		m.runCommand(approve, "week.csv", "remark", office, "remark.proposal")
-		description := m.runCommand("office approve remark.proposal --key @approver-2 --yes")
-		if requireText(t, description, "the file has other text"); strings.Contains(description, "left the camp") {
-			t.Errorf("the proposal stores a remark:\n%s", description)
-		}
-	})
-	runCase("notes of check", func(t *testing.T, m *machine) {
-		m.writeFile("week.csv", fmt.Sprintf("account,amount\n%s,5\n%s,6\nTotal,11\n", account(12), account(13)))
-		_, note, found := strings.Cut(m.runCommand("payout check week.csv"), "Note: ")
-		if !found {
-			t.Fatal("check printed no note on the total row")
-		}
-		note, _, _ = strings.Cut(note, "\n")
-		m.runCommand(approve, "week.csv", "notes", office, "notes.proposal")
-		requireText(t, m.runCommand("office approve notes.proposal --key @approver-2 --yes"), note)
+	runCase("changed row", func(t *testing.T, m *machine) {
+		m.writeRows("week.csv", account(12), 40, account(13), 40)
+		m.approvePayout("week.csv", "unchanged", office)
+		runPayout(m, "week.csv", "unchanged")
+		m.writeRows("raised.csv", account(12), 40, account(13), 400)
+		const raised = approve + " --repeats unchanged --rows 2 --total %sXTS"
+		requireText(t, m.runRefusedCommand(raised, "raised.csv", "raised", office, "raised.proposal", "80"), "the total differs")
+		m.runCommand(raised, "raised.csv", "raised", office, "raised.proposal", "440")
+		requireText(t, m.runCommand("office approve raised.proposal --key @approver-2 --yes --api= --rows 2 --total 440XTS"),
+			"has paid 1 of these 2 rows", account(13)+", from 40.00 to 400.00")
 	})
 }

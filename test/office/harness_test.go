@@ -116,7 +116,7 @@ func (m *machine) buildCommand(commandLine string) *exec.Cmd {
 	if arguments[0] == "wallet" && m.walletProgram != nil {
 		program = m.walletProgram
 	}
-	arguments = slices.Concat(program, arguments)
+	arguments = slices.Concat(program, arguments, m.listStatementFlags(arguments))
 	command := exec.CommandContext(m.t.Context(), arguments[0], arguments[1:]...)
 	command.Dir = m.directory
 	command.Env = []string{"MIXLEDGER_GENESIS=" + m.cluster.GenesisPath, "MIXLEDGER_API=" + strings.Join(addresses, ","), "MIXLEDGER_PASSPHRASE=" + passphrase}

@@ -188,6 +188,9 @@ func TestEndToEndWalletPage(t *testing.T) {
 	p.typeText("account_column", "No")
 	p.typeText("amount_column", "Sum")
 	p.tapTwice("#next")
+	p.waitForText("list-total", "state the total") // The worksheet has a name.
+	p.typeText("total", "24.50 XTS")
+	p.tapTwice("#next")
 	p.waitForText("list-review", "24.50 XTS", `sheet "Week 2"`)
 	p.tapTwice("#confirm")
 	p.waitForText("list-outcome", "Partly paid", "21.50 XTS", "2 of 3 rows paid", ledger.OutcomeUnknownAccount.String())

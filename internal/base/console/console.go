@@ -79,13 +79,18 @@ func ReadSecret(ctx context.Context, prompt string) (string, error) {
 	return awaitInput(ctx, func() ([]byte, error) { return term.ReadPassword(descriptor) })
 }
 
+// ReadAnswer asks question, and reads a line.
+func ReadAnswer(ctx context.Context, question string) (string, error) {
+	fmt.Fprint(os.Stderr, question+": ")
+	return awaitInput(ctx, readLine)
+}
+
 // Confirm returns an error unless the user answers yes, or isPreconfirmed is set.
 func Confirm(ctx context.Context, question string, isPreconfirmed bool) error {
 	if isPreconfirmed {
 		return nil
 	}
-	fmt.Fprint(os.Stderr, question+" Type yes: ")
-	answer, err := awaitInput(ctx, readLine)
+	answer, err := ReadAnswer(ctx, question+" Type yes")
 	if err != nil || !strings.EqualFold(strings.TrimSpace(answer), "yes") {
 		return errors.New("not confirmed, so nothing was done; answer yes, or pass --yes")
 	}

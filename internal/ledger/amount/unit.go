@@ -1,89 +1,51 @@
 package amount
 
 import (
-	"fmt"
 	"slices"
-	"strconv"
 	"strings"
+	"sync"
 	"unicode"
 
+	"golang.org/x/text/currency"
 	"golang.org/x/text/language"
+	"golang.org/x/text/message"
 )
 
-// labelPunctuation has no meaning between the words of a label.
-const labelPunctuation = " ()[]-–/'\"‘’“”«».,:_"
-
-// listCodes returns the codes that label can denote. Every word of it must be understood, and fit that currency:
-// "Dollars (Liberia)" is LRD, and "USD cents" is none.
-func (c Currency) listCodes(label string) []string {
-	const maxLabelSize = 128
-	if len(label) > maxLabelSize {
-		return nil
+// getSymbols returns the symbols of each current currency by its ISO 4217 code, after normalizeSymbol.
+var getSymbols = sync.OnceValue(func() map[string][]string {
+	// The tables of x/text lack these codes and signs.
+	symbols := map[string][]string{
+		"AFN": {"؋"}, "IRR": {"﷼"}, "MRU": {}, "SLE": {}, "VED": {}, "VES": {}, "XCG": {}, "XTS": {}, "ZWG": {}, "ZWL": {"$"},
 	}
-	if codes := getVocabulary().symbols[normalizeSymbol(label)]; codes != nil {
-		return codes
-	}
-	label = NormalizeDigits(label)
-	terms := c.SplitTerms(label)
-	if !slices.ContainsFunc(terms, Term.IsCurrency) {
-		return nil
-	}
-	whole := Term{Codes: terms[0].Codes}
-	for _, term := range append(terms, Term{Start: len(label), Codes: whole.Codes}) {
-		if gap := label[whole.End:term.Start]; strings.Trim(gap, labelPunctuation) != "" {
-			return nil
+	for query := currency.Query(); query.Next(); {
+		unit := query.Unit()
+		local, _ := language.Compose(query.Region()) // A region alone is a valid tag.
+		base, _ := local.Base()
+		native, _ := language.Compose(base, query.Region())
+		english, _ := language.Compose(language.English, query.Region())
+		for _, tag := range []language.Tag{native, english, language.English} {
+			for _, symbol := range []any{currency.Symbol(unit), currency.NarrowSymbol(unit)} {
+				if text := normalizeSymbol(message.NewPrinter(tag).Sprint(symbol)); !slices.Contains(symbols[unit.String()], text) {
+					symbols[unit.String()] = append(symbols[unit.String()], text)
+				}
+			}
 		}
-		whole.Codes, whole.End = whole.ListSharedCodes(term), term.End
 	}
-	return whole.Codes
+	return symbols
+})
+
+func normalizeSymbol(symbol string) string {
+	return strings.ToLower(strings.Trim(strings.ReplaceAll(NormalizeDigits(symbol), " ", ""), "."))
 }
 
-// HasUnit reports whether all of label denotes c, by its code, symbols and names.
-func (c Currency) HasUnit(label string) bool {
-	return strings.EqualFold(label, c.Code) || slices.Contains(c.listCodes(label), strings.ToUpper(c.Code))
-}
-
-// IsSpelling reports whether all of text denotes some currency, in any letter case.
-func IsSpelling(text string) bool { return IsUnit(text) || len(Currency{}.listCodes(text)) > 0 }
-
-// CanBeOneCurrency reports whether some currency has both spellings, as the Colombian peso has "$" and "COP".
-func CanBeOneCurrency(first, second string) bool {
-	return slices.ContainsFunc(Currency{}.listCodes(first), func(code string) bool { return Currency{Code: code}.HasUnit(second) })
-}
-
-// QualifySymbol adds to a symbol that several currencies share the code that it denotes in locale, as in "$ DOP".
-// locale is a language tag or a hexadecimal Windows locale ID. With an unknown one the result denotes no currency.
-func QualifySymbol(symbol, locale string) string {
-	const languageIDMask = 0xffff // The higher bits select a calendar and digits.
-	if locale == "" {
-		return symbol
-	}
-	var local Term
-	if id, err := strconv.ParseUint(locale, 16, 32); err == nil {
-		local.Codes = getVocabulary().locales[fmt.Sprintf("%#x", id&languageIDMask)]
-	} else if region, confidence := language.Make(locale).Region(); confidence == language.Exact {
-		local.Codes = getVocabulary().locales[strings.ToLower(region.String())]
-	}
-	if shared := local.ListSharedCodes(Term{Codes: getVocabulary().localSymbols[normalizeSymbol(symbol)]}); len(shared) > 0 {
-		return shared[0]
-	}
-	term := Term{Codes: Currency{}.listCodes(symbol)}
-	if len(term.Codes) < 2 {
-		return symbol
-	}
-	if local.Codes == nil {
-		return symbol + " of the unknown locale " + locale
-	}
-	if shared := local.ListSharedCodes(term); len(shared) > 0 {
-		return symbol + " " + shared[0]
-	}
-	return symbol
+// HasUnit reports whether text is the code of c or one of its symbols, in any letter case.
+func (c Currency) HasUnit(text string) bool {
+	symbol := normalizeSymbol(text)
+	return symbol == normalizeSymbol(c.Code) || slices.Contains(getSymbols()[strings.ToUpper(c.Code)], symbol)
 }
 
 // IsCode reports whether text is the ISO 4217 code of a current currency, in upper case.
-func IsCode(text string) bool {
-	return len(text) == len("USD") && slices.Contains(getVocabulary().symbols[strings.ToLower(text)], text)
-}
+func IsCode(text string) bool { return len(text) == len("USD") && getSymbols()[text] != nil }
 
 func isCurrencySign(character rune) bool { return unicode.Is(unicode.Sc, character) }
 

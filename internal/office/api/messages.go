@@ -49,8 +49,9 @@ var (
 	// A registrar knows who holds each account, and so must not learn amounts.
 	payoutMethod = method[ledger.PayoutID, provenResponse[payoutOpening]]{"/v2/payout", ledger.RoleApprover | ledger.RoleAuditor | ledger.RolePayer}
 
-	repeatsMethod     = method[repeatsRequest, []system.Repeat]{"/v4/repeats", payoutMethod.roles}
-	equalRecordMethod = method[equalRecordRequest, []chain.Hash]{"/v3/equal-record", ledger.RoleApprover}
+	repeatsMethod        = method[repeatsRequest, []system.Repeat]{"/v4/repeats", payoutMethod.roles}
+	previousPayoutMethod = method[ledger.PayoutID, []ledger.PayoutID]{"/v5/previous-payout", payoutMethod.roles}
+	equalRecordMethod    = method[equalRecordRequest, []chain.Hash]{"/v3/equal-record", ledger.RoleApprover}
 )
 
 type proofRequest struct {

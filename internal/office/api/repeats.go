@@ -42,6 +42,25 @@ func (c call) findRepeats(request repeatsRequest) ([]system.Repeat, error) {
 	return view.FindRepeats(request.Payout, candidate, system.Acknowledgement{Repeats: ids, KnownHeight: request.KnownHeight}, view.Records), nil
 }
 
+func (c call) findPreviousPayout(id ledger.PayoutID) ([]ledger.PayoutID, error) {
+	view := c.state.GetSystem()
+	var latest []ledger.PayoutID
+	var latestSlot uint64
+	for _, record := range slices.Backward(view.Records) {
+		// A correction's record is later than the payout's first approval.
+		if other := view.Payouts[record.Payout]; record.Kind.IsPayoutApproval() && record.Payout != id && other != nil && other.IsApproved() &&
+			(latest == nil || other.ApprovalSlot > latestSlot) {
+			latest, latestSlot = []ledger.PayoutID{record.Payout}, other.ApprovalSlot
+		}
+	}
+	return latest, nil
+}
+
+// FindPreviousPayout returns the ID of the latest payout other than id, if there is one. GetPayout proves its rows.
+func (c *Client) FindPreviousPayout(ctx context.Context, id ledger.PayoutID) ([]ledger.PayoutID, error) {
+	return callMethod(ctx, c, previousPayoutMethod, id, nil)
+}
+
 func (c call) findEqualRecord(request equalRecordRequest) ([]chain.Hash, error) {
 	transfer := system.NewSupplyTransfer(request.Kind, request.Output)
 	if record := system.FindEqualRecord(c.state.GetSystem().Records, request.Kind, transfer); record != nil {

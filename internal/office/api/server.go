@@ -102,6 +102,7 @@ func newHandler(config Config) http.Handler {
 	registerMethod(h, accountMethod, proveResult(call.openAccount))
 	registerMethod(h, payoutMethod, proveResult(call.openPayout))
 	registerMethod(h, repeatsMethod, call.findRepeats)
+	registerMethod(h, previousPayoutMethod, call.findPreviousPayout)
 	registerMethod(h, equalRecordMethod, call.findEqualRecord)
 	registerMethod(h, blocksMethod, call.readBlocks)
 	registerMethod(h, allocationMethod, call.readAllocation)

@@ -5,12 +5,9 @@ import (
 	"bytes"
 	"errors"
 	"io/fs"
-	"strings"
 	"testing"
 
 	"github.com/xuri/excelize/v2"
-
-	"github.com/bilvana/mixledger/internal/lab/knownissue"
 )
 
 // Each refused cell shows something other than the number that its joined characters give.
@@ -76,6 +73,7 @@ func replaceInWorksheet(t *testing.T, workbook []byte, old, replacement string) 
 func TestValueThatAMergedRangeHidesIsRefused(t *testing.T) {
 	workbook := editWorkbook(t, func(file *excelize.File) error {
 		return errors.Join(file.SetSheetRow("Week 1", "A3", &[]any{"Amal", fillAccounts("$B"), 7, "note"}),
+			file.SetCellStr("Week 1", "A2", "Omar"), file.SetCellStr("Week 1", "D2", "other note"),
 			file.SetSheetRow("Week 1", "A5", &[]any{"Total", nil, 12}))
 	})
 	const accepted, refused = "total 12.00.", "row 3: account or amount is hidden by a merged cell"
@@ -143,18 +141,6 @@ func TestDecimalCommaBeforeACountColumnIsRefused(t *testing.T) {
 	} {
 		requireResult(t, rows, []byte(fillAccounts("account,amount,members\n"+rows)), testOptions, expected)
 	}
-}
-
-// The last row is meant as 12.30, and has the bytes of an exported one.
-func TestKnownIssueDecimalCommaAmongRowsWithACount(t *testing.T) {
-	knownissue.ExpectFailure(t, checkRefused([]byte(fillAccounts("account,amount,members\n$A,50,4\n$B,60,6\n$C,12,3"))))
-}
-
-func checkRefused(data []byte) error {
-	if result := describeResult(data, testOptions); strings.HasPrefix(result, "total ") {
-		return errors.New("the file is accepted with the " + result)
-	}
-	return nil
 }
 
 func TestCommentOnAPaymentIsRefused(t *testing.T) {

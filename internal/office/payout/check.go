@@ -18,7 +18,9 @@ type Check struct {
 	Problems []Problem `json:"problems"`
 	Notices  []string  `json:"notices,omitempty"`
 
-	Uninterpreted []string `json:"uninterpreted,omitempty"`
+	Ambiguities   []Ambiguity `json:"ambiguities,omitempty"`
+	Uninterpreted []string    `json:"uninterpreted,omitempty"`
+	NeedsTotal    bool        `json:"needs_total,omitempty"`
 }
 
 // NewCheck summarises the results of ReadList. An error becomes a problem of row 0.
@@ -27,8 +29,9 @@ func NewCheck(currency amount.Currency, list *List, err error) Check {
 		list = &List{Problems: []Problem{{Message: err.Error()}}}
 	}
 	check := Check{
-		Valid: len(list.Problems) == 0, RowCount: len(list.Rows), Total: currency.Format(list.Total), Currency: currency.Code,
-		Problems: append([]Problem{}, list.Problems...), Notices: list.Notices, Source: list.Source, Uninterpreted: list.Uninterpreted,
+		Valid: list.Validate() == nil, RowCount: len(list.Rows), Total: currency.Format(list.Total), Currency: currency.Code,
+		Problems: append([]Problem{}, list.Problems...), Notices: list.Notices, Source: list.Source,
+		Ambiguities: list.Ambiguities, Uninterpreted: list.Uninterpreted, NeedsTotal: list.NeedsTotal(),
 	}
 	if check.Valid {
 		check.Digest = ComputeDigest(list.ListOutputs())
@@ -41,6 +44,9 @@ func (c Check) String() string {
 	fmt.Fprintln(&text, "Read:  ", c.Source)
 	for _, problem := range c.Problems {
 		fmt.Fprintln(&text, problem)
+	}
+	for _, ambiguity := range c.Ambiguities {
+		fmt.Fprintln(&text, ambiguity.Message)
 	}
 	for _, notice := range c.Notices {
 		fmt.Fprintln(&text, "Note:", notice)

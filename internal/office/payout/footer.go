@@ -1,24 +1,17 @@
 package payout
 
+// The rows after the last account number are the footer. Its words are only shown. A number in its amount column must
+// be the total or the row count, since any other may be a payment that lacks its account.
+
 import (
-	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode"
 
 	"github.com/bilvana/mixledger/internal/ledger/amount"
 	"github.com/bilvana/mixledger/internal/office/sheet"
 )
-
-var (
-	totalLabel   = regexp.MustCompile(`(?i)\b(totale?s?|sum|sum[am]a|s[ou]mme|gesamt\w*|jumla|toplam)\b|итого|всего|разом|مجموع|[إا]جمالي|جمع`)
-	signOffLabel = regexp.MustCompile(`(?i):|___|\x60{3}|\.\.\.|\b(by|par|por|von|sign\w*|approved|date|stamp)\b|توقيع`)
-)
-
-// footerHints describe a row without an account number, which may belong to the totals and signatures below a list.
-type footerHints struct {
-	isCandidate, isTotal, isLabelled bool
-}
 
 // isAccountShaped reports whether a cell holds what may be an account number, also a mistyped one.
 func isAccountShaped(cell sheet.Cell) bool {
@@ -34,31 +27,19 @@ func isAccountShaped(cell sheet.Cell) bool {
 	return digitCount >= minDigitCount && letterCount <= maxLetterCount && (digitCount == len(cell.Value) || !amount.IsDateOrTime(cell.Value))
 }
 
-// collectTrailingRow keeps row if it may belong to the footer.
-func (r *listReader) collectTrailingRow(row sheet.Row) {
-	const maxFooterRows, maxFooterCells = 50, 100
-	// A total row can hold the sum of the account numbers.
-	if isAccountShaped(row.GetCell(r.layout.account)) && !strings.EqualFold(row.GetCell(0).Value, "total") {
-		r.trailingRows = r.trailingRows[:0]
-	} else if len(r.trailingRows) < maxFooterRows {
-		cells := slices.DeleteFunc(slices.Clone(row.Cells), isBlank)
-		r.trailingRows = append(r.trailingRows, sheet.Row{
-			Number: row.Number, Cells: cells[:min(len(cells), maxFooterCells)], EmptyFills: slices.Clone(row.EmptyFills),
-		})
-	}
+// isPaymentRow excludes a total row that holds the sum of the account numbers.
+func isPaymentRow(row sheet.Row, layout *layout) bool {
+	return isAccountShaped(row.GetCell(layout.account)) && !strings.EqualFold(row.GetCell(0).Value, "total")
 }
 
-func getFooterHints(row sheet.Row) (hints footerHints) {
-	for _, cell := range row.Cells {
-		if cell.Kind == sheet.Invalid {
-			continue
-		}
-		text := cell.Value[:min(len(cell.Value), maxCellSize)]
-		hints.isTotal, hints.isLabelled = hints.isTotal || totalLabel.MatchString(text), hints.isLabelled || signOffLabel.MatchString(text)
+// collectTrailingRow keeps row if it may belong to the footer.
+func (r *listReader) collectTrailingRow(row sheet.Row, isPayment bool) {
+	const maxFooterRows = 50
+	if isPayment {
+		r.trailingRows = r.trailingRows[:0]
+	} else if len(r.trailingRows) < maxFooterRows {
+		r.trailingRows = append(r.trailingRows, sheet.Row{Number: row.Number, Cells: slices.DeleteFunc(slices.Clone(row.Cells), isBlank)})
 	}
-	// An account number in another column marks a payment whose cells have shifted.
-	hints.isCandidate = hints.isTotal || !slices.ContainsFunc(row.Cells, hasAccount)
-	return hints
 }
 
 // hasAccount reports whether a cell holds a valid account number, alone or among words.
@@ -70,41 +51,34 @@ func hasAccount(cell sheet.Cell) bool {
 	})
 }
 
-// findFooter returns the hints of the records after the last one that can be a payment.
-func (r *listReader) findFooter() (footer []footerHints) {
+// findFooter returns the rows of the last records, from the one after the last payment.
+func (r *listReader) findFooter() []sheet.Row {
+	rowCount := 0
 	for _, row := range slices.Backward(r.trailingRows) {
-		index, hints := len(r.records)-1-len(footer), getFooterHints(row)
-		if index < 1 || r.records[index].number != row.Number || !hints.isCandidate {
+		if index := len(r.records) - 1 - rowCount; index < 1 || r.records[index].number != row.Number {
 			break
 		}
-		footer = slices.Insert(footer, 0, hints)
+		rowCount++
 	}
-	return footer
+	return r.trailingRows[len(r.trailingRows)-rowCount:]
 }
 
-// skipFooter skips the correct total and the rows without an amount from it, a label or an empty row on. It parses
-// the others as payments, which gives their problems.
-func (r *listReader) skipFooter(footer []footerHints) {
-	var skippedRows []int
-	total, rowCount, hasProblems := r.Total, len(r.Rows), len(r.Problems) > 0
-	for offset, hints := range footer {
-		index := len(r.records) - len(footer) + offset
-		current := r.records[index]
+// checkFooter quotes the rows of footer, and refuses those that may be payments. No problem reveals the total.
+func (r *listReader) checkFooter(footer []sheet.Row) {
+	isTotalPartial := len(r.Problems) > 0
+	for index, row := range footer {
+		current := r.records[len(r.records)-len(footer)+index]
 		value, err := r.parseAmount(current.amount)
-		isSeparated := len(skippedRows) > 0 || hints.isTotal || hints.isLabelled || current.number > r.records[index-1].number+1
-		isCount := err == nil && (hints.isTotal || hints.isLabelled) && strings.TrimSpace(current.amount.Value) == formatNonZero(uint64(rowCount))
-		switch {
-		case err == nil && value == total && (hints.isTotal || rowCount > 1 && isBlank(current.reference)), isCount, isSeparated && !mayBeAmount(current.amount):
-			skippedRows = append(skippedRows, current.number)
-		case err == nil && hints.isTotal && hasProblems: // The sum lacks the rows with problems.
-		case err == nil && hints.isTotal:
-			r.addProblem(current.number, "the total is %s, but the rows above add up to %s", r.options.Currency.Format(value), r.options.Currency.Format(total))
-		default:
+		switch isCount := strings.TrimSpace(current.amount.Value) == strconv.Itoa(len(r.Rows)); {
+		case err == nil && (value == r.Total || isTotalPartial && value > r.Total), isCount && len(row.Cells) > 1:
+			r.quoteOutsideRow(row)
+		case mayBeAmount(current.amount):
+			r.addProblem(row.Number, "the row has no account number, and %q is not the total of the rows above", current.amount.Value)
+		case slices.ContainsFunc(row.Cells, hasAccount): // The cells of a payment have shifted.
 			r.parseRecord(current)
+		default:
+			r.quoteOutsideRow(row)
 		}
-	}
-	if len(skippedRows) > 0 {
-		r.addNotice("rows below the list that hold no account, such as a total or a signature, are skipped: %d, from row %d", len(skippedRows), skippedRows[0])
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 const (
 	// maxListedColumns bounds the column names in an error.
 	maxListedColumns = 60
-	// maxHeaderSize bounds the column names with a delimiter each, since all are searched for currencies.
+	// maxHeaderSize bounds the column names with a delimiter each.
 	maxHeaderSize = 131072
 )
 
@@ -78,17 +78,9 @@ var accountHeader = regexp.MustCompile(`^account ?(number|no\.?|#)$`)
 
 // isAmountHeader reports whether name is the default amount column's with a currency, as in "Amount (USD)".
 func (o Options) isAmountHeader(name string) bool {
-	words := strings.FieldsFunc(normalizeName(name), func(character rune) bool {
-		return strings.ContainsRune(" ()[],/", character)
-	})
-	isUnit := func(word string) bool { return amount.IsSpelling(word) || o.Currency.HasUnit(word) }
-	index := slices.Index(words, "amount")
-	if index < 0 {
-		return false
-	}
-	label := strings.Join(slices.DeleteFunc(slices.Delete(words, index, index+1), func(word string) bool { return word == "in" }), " ")
-	isEachUnit := !slices.ContainsFunc(strings.Fields(label), func(word string) bool { return !isUnit(word) })
-	return (isUnit(label) || isEachUnit) && len(listMentions(name, o.Currency)) > 0
+	words := splitLabel(strings.ToLower(name))
+	others := slices.DeleteFunc(slices.Clone(words), func(word string) bool { return word == "amount" || word == "in" })
+	return slices.Contains(words, "amount") && len(others) > 0 && !slices.ContainsFunc(others, func(word string) bool { return !o.isUnit(word) })
 }
 
 // listAlternativeAmountColumns returns the columns that may be the one to pay, unless the user has chosen: those that
@@ -99,7 +91,7 @@ func (r *listReader) listAlternativeAmountColumns() (indexes []int) {
 		if r.options.AmountColumn != "" || index == r.layout.amount || index == r.layout.account {
 			continue
 		}
-		units := listMentions(name, currency)
+		units := r.options.listHeaderUnits(name)
 		isAmount := strings.HasPrefix(normalizeName(name), "amount") && (len(units) == 0 || currency.Code == "")
 		if isAmount || len(r.units.headerUnits) == 0 && slices.ContainsFunc(units, currency.HasUnit) {
 			indexes = append(indexes, index)

@@ -19,7 +19,7 @@ import (
 
 // Limits on one payout file.
 const (
-	MaxRowCount = 1_000_000
+	MaxRowCount = 2_000_000
 	MaxFileSize = 200_000_000
 )
 
@@ -41,6 +41,8 @@ type Options struct {
 	// other rows do not show that these are two cells. It is off because 12,50 is then read as 12. Turn it on for a
 	// file that a program wrote (journal/payout-files.md).
 	CommasSeparateColumns bool
+	// Ignored holds the Ambiguity.Key of each mark that the user has chosen to ignore.
+	Ignored []string
 	// IsForm words the remedies for the user of a page or an app, who has no command-line flags.
 	IsForm bool
 }
@@ -67,16 +69,19 @@ type Problem struct {
 
 func (p Problem) String() string { return fmt.Sprintf("row %d: %s", p.Row, p.Message) }
 
-// List is a parsed file. Rows must not be paid unless Problems is empty.
+// List is a parsed file. Rows must not be paid unless Validate succeeds.
 type List struct {
 	Source   Source
 	Rows     []Row // in file order
 	Total    uint64
 	Problems []Problem // in file order
 	Notices  []string  // what the reader skipped or the user may not see
-	// Uninterpreted quotes the text, and names the colours, that may change what the file means. It can hold people's
-	// names, so it is only shown and never stored.
+	// Ambiguities and Uninterpreted can hold people's names, so they are only shown and never stored.
+	Ambiguities []Ambiguity
+	// Uninterpreted quotes the text outside the table, the labels of amounts that are no known currency, and the
+	// columns with one value.
 	Uninterpreted []string
+	needsTotal    bool
 }
 
 // ReadFile is ReadList on the file at path. It refuses an oversized file without reading it.
@@ -92,8 +97,20 @@ func ReadFile(path string, options Options) (*List, error) {
 	return list, nil
 }
 
-// Validate returns an error that names the first problems, if there are any.
-func (l *List) Validate() error { return joinProblems("the file is refused", l.Problems) }
+// ValidateRows returns an error that names the first problems, if there are any. It suffices for a list whose rows
+// are compared with an approval.
+func (l *List) ValidateRows() error { return joinProblems("the file is refused", l.Problems) }
+
+// Validate is ValidateRows, and also fails for each ambiguity that is not ignored.
+func (l *List) Validate() error {
+	errs := []error{l.ValidateRows()}
+	for _, ambiguity := range l.Ambiguities {
+		if !ambiguity.IsIgnored {
+			errs = append(errs, errors.New(ambiguity.Message))
+		}
+	}
+	return errors.Join(errs...)
+}
 
 func joinProblems(heading string, problems []Problem) error {
 	const maxListedProblems = 20

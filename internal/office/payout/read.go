@@ -24,10 +24,9 @@ const (
 type record struct {
 	number                     int
 	account, amount, reference sheet.Cell
-	units                      *statedUnit
+	unitProblem                string
 	// isHidden and isStruck mark a row that its author may have cancelled.
 	isHidden, isStruck bool
-	remark             string // that may cancel the row
 }
 
 type listReader struct {
@@ -37,13 +36,11 @@ type listReader struct {
 	records []record
 	// trailingRows holds the rows since the last account number, without their blank cells.
 	trailingRows []sheet.Row
-	// surroundingTextSize counts the bytes of the title and footer rows, until hasExcessText is set.
-	surroundingTextSize int
-	hasExcessText       bool
+	// outsideTextSize counts the bytes of the text outside the table.
+	outsideTextSize int
 
 	units  unitFinder
 	marks  markFinder
-	texts  []columnTexts // by column
 	commas commaEvidence
 	// acceptsThreeDecimals lets 1,250 be 1.25.
 	acceptsThreeDecimals bool
@@ -67,6 +64,7 @@ func ReadList(data []byte, options Options) (*List, error) {
 		return nil, err
 	}
 	reader.Source, reader.units, reader.marks = reader.layout.source, newUnitFinder(reader.layout, options), newMarkFinder(reader.layout)
+	reader.quoteWorksheetName()
 	if reader.layout.table.ExceedsRowCount(reader.layout.headerRow, MaxRowCount) {
 		return nil, errTooManyRows
 	}
@@ -89,8 +87,15 @@ func ReadList(data []byte, options Options) (*List, error) {
 	return &list, nil
 }
 
-// groupedDigits matches an account number that a spreadsheet formatted with thousands separators.
-var groupedDigits = regexp.MustCompile(`^\d{1,3}([.,'٬]\d{3})+$`)
+// groupedDigits matches a whole number with thousands separators.
+var groupedDigits = regexp.MustCompile(`^\d{1,3}([.,'٬ ]\d{3})+$`)
+
+func removeGrouping(digits string) string {
+	if amount.IsDigits(digits) || !groupedDigits.MatchString(digits) {
+		return digits
+	}
+	return strings.NewReplacer(",", "", ".", "", "'", "", "٬", "", " ", "").Replace(digits)
+}
 
 // ParseAccount reads an account number typed in any script.
 func ParseAccount(text string) (uint32, error) {
@@ -105,10 +110,7 @@ func ParseAccount(text string) (uint32, error) {
 	if strings.Contains(digits, "E+") {
 		return 0, fmt.Errorf("account %q is in scientific notation, which may have lost digits; format the column as text", digits)
 	}
-	if !amount.IsDigits(digits) && groupedDigits.MatchString(digits) {
-		digits = strings.NewReplacer(",", "", ".", "", "'", "", "٬", "").Replace(digits)
-	}
-	account, err := ledger.ParseAccount(digits)
+	account, err := ledger.ParseAccount(removeGrouping(digits))
 	if err != nil {
 		return 0, fmt.Errorf("%q: %w", strings.TrimSpace(text), err)
 	}
@@ -170,13 +172,14 @@ func (r *listReader) collectRecords() error {
 		case row.Number < layout.headerRow && hasAccount(current.account) && mayBeAmount(current.amount):
 			r.addProblem(row.Number, "a payment is above the header in row %d; move or delete it", layout.headerRow)
 		case row.Number < layout.headerRow:
-			r.collectMentions(row)
+			r.quoteOutsideRow(row)
 		case row.Number == layout.headerRow:
 		case row.Err != nil:
 			r.addProblem(row.Number, "%v; enclose the cell in quotes and double the quotes inside it", row.Err)
 		case !hasValue(row.Cells):
-		case row.Number == layout.headerRow+1 && isUnitRow(row, current):
+		case row.Number == layout.headerRow+1 && r.isUnitRow(row):
 			r.units.headerUnits = append(r.units.headerUnits, strings.TrimSpace(current.amount.Value))
+			r.quoteOutsideRow(row)
 		case hasQuotedPayment(row, layout.table.Delimiter):
 			r.addProblem(row.Number, "a quoted cell spans several lines and contains a payment; remove the stray quotes, such as ditto marks")
 		case strings.EqualFold(strings.Trim(current.account.Value, " \ufeff"), layout.names[layout.account]) && strings.EqualFold(strings.TrimSpace(current.amount.Value), layout.names[layout.amount]):
@@ -186,20 +189,18 @@ func (r *listReader) collectRecords() error {
 		case max(len(current.account.Value), len(current.amount.Value), len(current.reference.Value)) > maxCellSize:
 			r.addProblem(row.Number, "account, amount or reference is longer than %d bytes", maxCellSize)
 		default:
-			if isAccountShaped(current.account) {
+			isPayment := isPaymentRow(row, layout)
+			if isPayment {
+				current.unitProblem = r.checkUnits(row)
 				if err := r.checkAlternativeAmounts(row, alternatives); err != nil {
 					return err
 				}
-				r.collectColumnUnits(row)
-				current.remark = r.collectMarks(row)
+				r.collectMarks(row)
 			}
 			current.isHidden = row.Hidden
 			current.isStruck = slices.ContainsFunc(row.Cells, func(cell sheet.Cell) bool { return cell.IsStruck && !isBlank(cell) })
 			r.collectCommaEvidence(row)
-			r.collectTrailingRow(row)
-			if strings.ContainsFunc(current.amount.Value, unicode.IsDigit) {
-				current.units = r.findUnits(row)
-			}
+			r.collectTrailingRow(row, isPayment)
 			// Fields of a CSV record share one allocation with the ignored columns.
 			current.reference.Value = strings.Clone(strings.TrimSpace(current.reference.Value))
 			r.records, hasWindows1252 = append(r.records, current), hasWindows1252 || current.reference.IsWindows1252
@@ -235,20 +236,17 @@ func (r *listReader) parseAmount(cell sheet.Cell) (uint64, error) {
 
 func (r *listReader) parseRecords() {
 	r.checkCommas()
+	r.quoteEmptyColumns()
+	r.describeUnits()
+	r.listAmbiguities()
 	footer := r.findFooter()
-	footerStart := len(r.records) - len(footer)
-	for _, row := range r.trailingRows {
-		r.collectMentions(row)
-	}
-	r.checkUnits(r.records[:footerStart])
-	r.describeColumnTexts()
-	r.checkColours(r.records[:footerStart])
-	r.inferSeparator(r.records[:footerStart])
-	r.Rows, r.firstRows = make([]Row, 0, footerStart), make(map[uint32]int, footerStart)
-	for _, current := range r.records[:footerStart] {
+	payments := r.records[:len(r.records)-len(footer)]
+	r.inferSeparator(payments)
+	r.Rows, r.firstRows = make([]Row, 0, len(payments)), make(map[uint32]int, len(payments))
+	for _, current := range payments {
 		r.parseRecord(current)
 	}
-	r.skipFooter(footer)
+	r.checkFooter(footer)
 }
 
 // misdecodedWord matches what another script becomes in Windows-1252: a word without an ASCII letter, or an unassigned byte.
@@ -269,9 +267,9 @@ func (r *listReader) parseRecord(current record) {
 		r.firstRows[account] = current.number
 	}
 	value, err := r.parseAmount(current.amount)
-	switch unitProblem := current.getUnitProblem(); {
-	case unitProblem != "":
-		r.addProblem(current.number, "%s", unitProblem)
+	switch {
+	case current.unitProblem != "":
+		r.addProblem(current.number, "%s", current.unitProblem)
 	case err != nil:
 		r.addProblem(current.number, "%v", err)
 	case value > ledger.MaxAmount-r.Total:
@@ -282,9 +280,6 @@ func (r *listReader) parseRecord(current record) {
 			"delete the row, or remove that format to pay it")
 	} else if current.isStruck {
 		r.addProblem(current.number, "a cell is struck through, so the row may be cancelled; delete the row, or remove that format to pay it")
-	}
-	if current.remark != "" {
-		r.addProblem(current.number, "the remark %q may cancel the row; delete the row, or the remark to pay it", current.remark)
 	}
 	if current.isHidden {
 		r.addProblem(current.number, "the row is hidden or filtered out, so it may be cancelled; delete the row, or show it to pay it")

@@ -108,7 +108,7 @@ func TestCommaThatCanSplitAnAmountIsRefused(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if err := list.Validate(); (err != nil) != isAmbiguous || isAmbiguous && !strings.Contains(err.Error(), "--commas-separate-columns") {
+		if err := list.ValidateRows(); (err != nil) != isAmbiguous || isAmbiguous && !strings.Contains(err.Error(), "--commas-separate-columns") {
 			t.Errorf("%q gave %v; expected ambiguity = %v", cells, err, isAmbiguous)
 		}
 	}
@@ -134,7 +134,7 @@ func TestWholeFileErrors(t *testing.T) {
 		"a\x00c\x00":              "neither XLSX nor UTF-8",
 		"PK\x03\x04truncated":     "not a readable XLSX",
 		"\xd0\xcf\x11\xe0":        "XLS or password",
-		"account,amount\n" + strings.Repeat("1,1\n", MaxRowCount+1): "more than 1000000 rows",
+		"account,amount\n" + strings.Repeat("1,1\n", MaxRowCount+1): "more than 2000000 rows",
 	} {
 		if _, err := ReadList([]byte(text), testOptions); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%.30q gave %v; expected an error with %q", text, err, expected)

@@ -103,8 +103,9 @@ func (r *listReader) checkCommas() {
 		hasOtherRow := evidence.digitRowCount > 0 && evidence.hasBlank || evidence.digitRowCount > 1 && evidence.rowCount >= minCountRowCount
 		isCount := hasOtherRow && countHeader.MatchString(normalizeName(r.layout.names[next]))
 		if isNumbering || isCount || evidence.hasNumber && !evidence.hasBlank {
-			r.addNotice("the comma after the amount is read as the start of the column %q, and not as a decimal comma, in %s",
-				r.layout.names[next], formatRows(evidence.doubtful[0].Row, len(evidence.doubtful)))
+			r.needsTotal = true
+			r.addNotice("the comma after the amount is read as the start of the column %q, and not as a decimal comma, first in row %d",
+				r.layout.names[next], evidence.doubtful[0].Row)
 			return
 		}
 	}

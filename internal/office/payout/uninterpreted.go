@@ -1,30 +1,21 @@
 package payout
 
-// No program can tell a remark that cancels a row, or slang for a currency, from other text. So a person who approves
-// the list is shown what the reader did not interpret (journal/bug-cancelled-rows.md).
+// No program can tell whether a title changes what the amounts mean. So text outside the table is shown, and the stated
+// total decides (journal/stated-totals.md).
 
 import (
-	"cmp"
 	"fmt"
-	"maps"
-	"slices"
+	"regexp"
 	"strings"
-	"unicode"
 
 	"github.com/bilvana/mixledger/internal/office/sheet"
 )
 
 // UninterpretedHeading introduces List.Uninterpreted.
-const UninterpretedHeading = "Every row is paid as written, whatever this text or colour means"
+const UninterpretedHeading = "Every row is paid as written, whatever this text means"
 
-const (
-	// maxDistinctTextCount bounds the texts of one column that are counted, and maxShownTextCount those that are quoted.
-	maxDistinctTextCount, maxShownTextCount = 200, 10
-	// maxShownColumnCount bounds the columns whose texts are quoted.
-	maxShownColumnCount = 50
-	// maxShownTextLength is in characters.
-	maxShownTextLength = 80
-)
+// maxOutsideTextSize bounds the text outside the table, all of which is shown.
+const maxOutsideTextSize = 32768
 
 // FormatUninterpreted returns lines, a List.Uninterpreted, under their heading for a terminal.
 func FormatUninterpreted(lines []string) string {
@@ -34,108 +25,58 @@ func FormatUninterpreted(lines []string) string {
 	return UninterpretedHeading + ":\n  " + strings.Join(lines, "\n  ") + "\n"
 }
 
-// textUse says which payment rows hold one text in a column.
-type textUse struct {
-	text               string
-	firstRow, rowCount int
+func (r *listReader) addOutsideText(format string, arguments ...any) {
+	r.Uninterpreted, r.needsTotal = append(r.Uninterpreted, fmt.Sprintf(format, arguments...)), true
 }
 
-// columnTexts collects the texts of a column other than the account and the amount.
-type columnTexts struct {
-	uses     map[string]*textUse
-	rowCount int
-	hasWord  bool // or a symbol, in any row
-}
+// defaultWorksheetName matches a name that a spreadsheet gives, such as Sheet1 or Feuil2, and the empty one of a CSV file.
+var defaultWorksheetName = regexp.MustCompile(`^(Sheet|\pL+\d+)?$`)
 
-func formatRows(firstRow, rowCount int) string {
-	if rowCount == 1 {
-		return fmt.Sprintf("row %d", firstRow)
-	}
-	return fmt.Sprintf("%d rows from row %d", rowCount, firstRow)
-}
-
-// describeSurroundingText takes a row above or below the list, or a column's name above no values, and its text.
-func (r *listReader) describeSurroundingText(row int, text string) {
-	if text != "" {
-		r.Uninterpreted = append(r.Uninterpreted, fmt.Sprintf("row %d: %q", row, text))
+func (r *listReader) quoteWorksheetName() {
+	if name := r.layout.table.Name; !defaultWorksheetName.MatchString(name) {
+		r.addOutsideText("sheet name: %q", name)
 	}
 }
 
-// collectCellText takes a cell of a payment that is not blank.
-func (r *listReader) collectCellText(row, column int, cell sheet.Cell) {
-	text, _ := cell.FormatText() // An unreadable value gives "".
-	if column >= len(r.texts) {
-		r.texts = append(r.texts, make([]columnTexts, column+1-len(r.texts))...)
+// formatCell returns the text that cell shows.
+func formatCell(cell sheet.Cell) string {
+	text, err := cell.FormatText()
+	if err != nil {
+		text = cell.Value
 	}
-	texts := &r.texts[column]
-	if texts.rowCount++; texts.uses == nil {
-		texts.uses = make(map[string]*textUse)
-	}
-	text = strings.TrimSpace(text[:min(len(text), maxCellSize)])
-	texts.hasWord = texts.hasWord || strings.ContainsFunc(text, func(character rune) bool {
-		return !unicode.IsDigit(character) && !strings.ContainsRune(" +-/.,:()", character)
-	})
-	if use := texts.uses[text]; use != nil {
-		use.rowCount++
-	} else if len(texts.uses) < maxDistinctTextCount {
-		text = strings.Clone(text)
-		texts.uses[text] = &textUse{text: text, firstRow: row, rowCount: 1}
-	}
+	return strings.TrimSpace(text)
 }
 
-// describeColumnTexts quotes the rarest texts of each column, the longest first, and counts the rows that it omits.
-func (r *listReader) describeColumnTexts() {
-	columnCount := 0
-	for index, texts := range r.texts {
-		// Numbers are marks only in a column of flags.
-		const maxFlagValueCount = 2
-		if texts.rowCount == 0 || !texts.hasWord && len(texts.uses) > maxFlagValueCount {
-			continue
+// quoteOutsideRow takes a row above or below the table.
+func (r *listReader) quoteOutsideRow(row sheet.Row) {
+	var texts []string
+	for _, cell := range row.Cells {
+		if !isBlank(cell) {
+			texts = append(texts, formatCell(cell))
 		}
-		if columnCount++; columnCount > maxShownColumnCount {
-			continue
-		}
-		uses := slices.SortedFunc(maps.Values(texts.uses), func(a, b *textUse) int {
-			return cmp.Or(a.rowCount-b.rowCount, len(b.text)-len(a.text), a.firstRow-b.firstRow)
-		})
-		var parts []string
-		omittedCount := texts.rowCount
-		for _, use := range uses[:min(len(uses), maxShownTextCount)] {
-			omittedCount -= use.rowCount
-			parts = append(parts, fmt.Sprintf("%s in %s", quoteExcerpt(use.text), formatRows(use.firstRow, use.rowCount)))
-		}
-		if omittedCount > 0 {
-			parts = append(parts, fmt.Sprintf("other text in %d rows, to be read in the file", omittedCount))
-		}
-		column := Column{Letter: sheet.FormatColumn(index)}
-		if index < len(r.layout.names) {
-			column.Name = r.layout.names[index]
-		}
-		r.Uninterpreted = append(r.Uninterpreted, fmt.Sprintf("%s: %s", column, strings.Join(parts, "; ")))
 	}
-	if columnCount > maxShownColumnCount {
-		r.Uninterpreted = append(r.Uninterpreted, fmt.Sprintf("text in %d more columns, to be read in the file", columnCount-maxShownColumnCount))
+	if row.Err != nil {
+		texts = []string{strings.TrimSpace(string(row.Source))}
+	}
+	text, wasWithinLimit := strings.Join(texts, ", "), r.outsideTextSize <= maxOutsideTextSize
+	switch r.outsideTextSize += len(text); {
+	case text == "" || !wasWithinLimit:
+	case r.outsideTextSize > maxOutsideTextSize:
+		r.addProblem(row.Number, "the text outside the table exceeds %d bytes; shorten or delete it", maxOutsideTextSize)
+	default:
+		r.addOutsideText("row %d: %q", row.Number, text)
 	}
 }
 
-func quoteExcerpt(text string) string {
-	if characters := []rune(text); len(characters) > maxShownTextLength {
-		return fmt.Sprintf("%q…", string(characters[:maxShownTextLength]))
-	}
-	return fmt.Sprintf("%q", text)
-}
-
-// describeColours names the colours that are accepted: bands, which are the second of usual, and those of cellRows in
-// columns other than the account and the amount.
-func (r *listReader) describeColours(usual []rowColours, cellRows []int) {
-	if len(usual) > 1 {
-		r.Uninterpreted = append(r.Uninterpreted, "the rows have two fills, which are taken for bands")
-	}
-	if rows := slices.Compact(slices.Sorted(slices.Values(cellRows))); len(rows) > 0 {
-		line := "a cell's colour stands out in the rows " + strings.Trim(strings.ReplaceAll(fmt.Sprint(rows[:min(len(rows), maxShownTextCount)]), " ", ", "), "[]")
-		if len(rows) > maxShownTextCount {
-			line += fmt.Sprintf(" and %d more", len(rows)-maxShownTextCount)
+// quoteEmptyColumns takes each name above no values for a remark in the header row.
+func (r *listReader) quoteEmptyColumns() {
+	var names []string
+	for index, name := range r.layout.names {
+		if name != "" && index != r.layout.account && index != r.layout.amount && index != r.layout.reference && r.marks.columns[index] == nil {
+			names = append(names, name)
 		}
-		r.Uninterpreted = append(r.Uninterpreted, line)
+	}
+	if len(names) > 0 && len(r.marks.rows) > 0 {
+		r.addOutsideText("row %d, above empty columns: %s", r.layout.headerRow, quoteNames(names))
 	}
 }

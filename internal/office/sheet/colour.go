@@ -1,7 +1,6 @@
 package sheet
 
 import (
-	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,59 +18,14 @@ const (
 	themeColour
 	indexedColour
 	patternColour
+	// runColour is the font of a cell in which some characters have a colour of their own.
+	runColour
 
 	rgbMask = 0xffffff
-	pureRed = rgbColour | 0xff0000
 )
 
-func (c Colour) getChannels() (red, green, blue int) {
-	return int(c >> 16 & 0xff), int(c >> 8 & 0xff), int(c & 0xff)
-}
-
-// IsRed reports whether c is a red or a pink.
-func (c Colour) IsRed() bool {
-	const minExcess, maxHueError = 0x28, 0x18
-	red, green, blue := c.getChannels()
-	return c&^rgbMask == rgbColour && red-max(green, blue) >= minExcess && green-blue < max(maxHueError, (red-green)/2)
-}
-
-// IsPale reports whether c is an RGB colour near white, such as a pink.
-func (c Colour) IsPale() bool {
-	const minChannel = 0xb0
-	red, green, blue := c.getChannels()
-	return c&^rgbMask == rgbColour && min(red, green, blue) >= minChannel
-}
-
-// themePalette holds the accents of a workbook's theme, which are its colours from firstAccentIndex.
-type themePalette struct {
-	accents [6]Colour
-	parent  string // the name of the previous element
-}
-
-const firstAccentIndex = 4
-
-func (p *themePalette) startElement(name, attributes []byte) error {
-	if number, isAccent := strings.CutPrefix(p.parent, "accent"); isAccent && string(name) == "srgbClr" {
-		index, _ := strconv.Atoi(number) // 0 is no accent.
-		rgb, err := strconv.ParseUint(getAttributeText(attributes, "val"), 16, 24)
-		if err == nil && index >= 1 && index <= len(p.accents) && p.accents[index-1] == 0 {
-			p.accents[index-1] = rgbColour | Colour(rgb)
-		}
-	}
-	p.parent = string(name)
-	return nil
-}
-
-// applyTint mixes c with white, or with black if tint is negative.
-func (c Colour) applyTint(tint float64) Colour {
-	tint = min(max(tint, -1), 1)
-	mixChannel := func(channel int) Colour { return Colour(float64(channel)*(1-math.Abs(tint))+0xff*max(tint, 0)) & 0xff }
-	red, green, blue := c.getChannels()
-	return rgbColour | mixChannel(red)<<16 | mixChannel(green)<<8 | mixChannel(blue)
-}
-
 // parseColour reads a colour element of a font or a fill (ECMA-376 part 1, 18.8.19).
-func (p *themePalette) parseColour(attributes []byte, isFont bool) Colour {
+func parseColour(attributes []byte, isFont bool) Colour {
 	const maxDarkTint, whiteTheme, blackTheme = 0.3, 0, 1
 	rgb, rgbError := strconv.ParseUint(getAttributeText(attributes, "rgb"), 16, 32)
 	theme, themeError := strconv.ParseUint(getAttributeText(attributes, "theme"), 10, 8)
@@ -81,9 +35,6 @@ func (p *themePalette) parseColour(attributes []byte, isFont bool) Colour {
 	case themeError == nil:
 		if isFont && theme == blackTheme && tint <= maxDarkTint || !isFont && theme == whiteTheme && tint >= 0 {
 			return 0
-		}
-		if accent := getOrZero(p.accents[:], int(theme)-firstAccentIndex).applyTint(tint); accent.IsRed() {
-			return accent
 		}
 		return themeColour | Colour(theme)<<8 | Colour(uint8(int(100*tint)))
 	case rgbError == nil:
@@ -130,16 +81,14 @@ func findFormatColour(section []string) Colour {
 
 func convertRGB(rgb uint64, isFont bool) Colour {
 	const maxDarkChannel = 0x50
-	colour := rgbColour | Colour(rgb&rgbMask)
-	if red, green, blue := colour.getChannels(); isFont && max(red, green, blue) <= maxDarkChannel || !isFont && rgb&rgbMask == rgbMask {
+	if isFont && max(uint8(rgb>>16), uint8(rgb>>8), uint8(rgb)) <= maxDarkChannel || !isFont && rgb&rgbMask == rgbMask {
 		return 0
 	}
-	return colour
+	return rgbColour | Colour(rgb&rgbMask)
 }
 
 // colourTable collects the colours of each cell style.
 type colourTable struct {
-	theme        themePalette
 	fonts, fills []Colour  // by ID
 	styles       []Colours // by style index
 	isSolid      bool      // in the current fill
@@ -151,7 +100,7 @@ func (t *colourTable) startElement(section, name string, attributes []byte) {
 	case "fonts/font":
 		t.fonts = append(t.fonts, 0)
 	case "fonts/color":
-		setLast(t.fonts, t.theme.parseColour(attributes, true))
+		setLast(t.fonts, parseColour(attributes, true))
 	case "fills/fill":
 		t.fills, t.isSolid = append(t.fills, 0), false
 	case "fills/patternFill":
@@ -162,7 +111,7 @@ func (t *colourTable) startElement(section, name string, attributes []byte) {
 	case "fills/gradientFill":
 		setLast(t.fills, patternColour)
 	case "fills/fgColor":
-		if colour := t.theme.parseColour(attributes, false); t.isSolid || colour.IsRed() && getOrZero(t.fills, len(t.fills)-1) == patternColour {
+		if colour := parseColour(attributes, false); t.isSolid || colour != 0 && getOrZero(t.fills, len(t.fills)-1) == patternColour {
 			setLast(t.fills, colour)
 		}
 	case "cellXfs/xf":

@@ -36,8 +36,6 @@ type Cell struct {
 	Colours  Colours
 	// Label holds the distinct words and currency signs that the format of a Number shows beside it.
 	Label string
-	// LabelLocale is the locale that the format gives its currency sign, such as "409" or "es-CO".
-	LabelLocale string
 	// display is the value as text, where Value is not that. For a Number it is a result of parseIntegerTemplate.
 	display string
 }
@@ -102,11 +100,6 @@ type worksheetRanges struct{ merged, conditionallyStruck []Range }
 
 // Range is a rectangle of cells. It includes both ends, and has row numbers and column indexes like Row.
 type Range struct{ FirstRow, LastRow, FirstColumn, LastColumn int }
-
-// Contains reports whether the range includes the cell with the given row number and column index.
-func (r Range) Contains(row, column int) bool {
-	return row >= r.FirstRow && row <= r.LastRow && column >= r.FirstColumn && column <= r.LastColumn
-}
 
 // ListMergedRanges returns the ranges that show only their first cell; the others can still have values. A worksheet
 // stores them after its rows, so the result is complete only after a whole iteration of Rows.

@@ -67,7 +67,7 @@ func TestWorksheetCells(t *testing.T) {
 		`><v>1.5E+3</v>`:                         {Value: "1500", Kind: Number},
 		`><v>999999999999999</v>`:                {Value: "999999999999999", Kind: Number},
 		`><f>100/3</f><v>33.333333333333336</v>`: {Value: "33.3333333333333", Kind: Number},
-		`s="3"><v>5</v>`:                         {Value: "5", Kind: Number, Label: "dollars", Colours: Colours{Font: pureRed}},
+		`s="3"><v>5</v>`:                         {Value: "5", Kind: Number, Label: "dollars", Colours: Colours{Font: rgbColour | 0xff0000}},
 		`t="s"><v>0</v>`:                         {Value: "rich text", Kind: Text},
 		`t="inlineStr"><is><t>a&amp;b</t></is>`:  {Value: "a&b", Kind: Text},
 		`t='str'><x:v><![CDATA[<a>]]></x:v>`:     {Value: "<a>", Kind: Text},

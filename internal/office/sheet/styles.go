@@ -1,7 +1,6 @@
 package sheet
 
 import (
-	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -21,7 +20,6 @@ const (
 type numberFormat struct {
 	problem         string // dateProblem, percentageProblem or empty
 	label           string // see Cell.Label
-	labelLocale     string
 	numberColour    Colour // of every positive number
 	textColour      Colour
 	integerTemplate string // see parseIntegerTemplate
@@ -68,20 +66,20 @@ func (t *styleTable) startElement(name, attributes []byte) error {
 }
 
 // textEffects summarises the fonts of one cell's characters.
-type textEffects struct{ hasAny, isStruck, isRed bool }
+type textEffects struct{ hasAny, isStruck, isColoured bool }
 
-func (e *textEffects) addElement(name string, attributes []byte, theme *themePalette) {
+func (e *textEffects) addElement(name string, attributes []byte) {
 	if isTextEffect(name, attributes) {
 		e.hasAny, e.isStruck = true, e.isStruck || name == "strike"
 	}
-	e.isRed = e.isRed || name == "color" && theme.parseColour(attributes, true).IsRed()
+	e.isColoured = e.isColoured || name == "color" && parseColour(attributes, true) != 0
 }
 
-// applyTo adds the effects to cell. Any red characters make its font red.
+// applyTo adds the effects to cell.
 func (e textEffects) applyTo(cell Cell) Cell {
 	cell.HasTextEffect, cell.IsStruck = cell.HasTextEffect || e.hasAny, cell.IsStruck || e.isStruck
-	if e.isRed {
-		cell.Colours.Font = pureRed
+	if e.isColoured {
+		cell.Colours.Font = runColour
 	}
 	return cell
 }
@@ -133,7 +131,7 @@ var (
 	formatToken        = regexp.MustCompile(`(?s)"[^"]*"|\[[^\]]*\]|[\\_*].|(?i:general|standard|e[+-]|s+[.,]0+)|.`)
 	timeDirective      = regexp.MustCompile(`(?i)^\[(h+|m+|s+|\$-(f800|f400|x-sysdate|x-systime).*)\]$`)
 	conditionDirective = regexp.MustCompile(`^\[[<>=]`)
-	currencyInFormat   = regexp.MustCompile(`^\[\$([^\]-]+)-?([^\],]*)`)
+	currencyInFormat   = regexp.MustCompile(`^\[\$([^\]-]+)`)
 )
 
 // dateLetters are the date and time placeholders in lower case, with those that localised programs write.
@@ -166,7 +164,7 @@ func parseNumberFormat(code string) (format numberFormat) {
 			return numberFormat{problem: dateProblem}
 		case token[0] == '[':
 			if match := currencyInFormat.FindStringSubmatch(token); match != nil {
-				format.label, format.labelLocale = format.label+" "+match[1]+" ", cmp.Or(format.labelLocale, match[2])
+				format.label += " " + match[1] + " "
 			}
 		case token[0] == '"' || token[0] == '\\':
 			format.label += strings.Trim(token, `"\`)
@@ -202,10 +200,7 @@ func joinLabelWords(literals string) string {
 	isPunctuation := func(character rune) bool { return !unicode.In(character, unicode.L, unicode.M, unicode.Sc) }
 	var words []string
 	for word := range strings.FieldsSeq(literals) {
-		if !slices.Contains([]string{"/=", "/-", "S/", "S/."}, word) { // These denote shillings, rupees or soles.
-			word = strings.TrimFunc(word, isPunctuation)
-		}
-		if word != "" && !slices.Contains(words, word) {
+		if word = strings.TrimFunc(word, isPunctuation); word != "" && !slices.Contains(words, word) {
 			words = append(words, word)
 		}
 	}

@@ -117,10 +117,10 @@ func (w *workbook) listCommentedRows(worksheetPart string) (rows []int, err erro
 	return rows, err
 }
 
-// loadRelatedParts loads the theme, shared strings and styles, and returns the part names by relationship id.
+// loadRelatedParts loads the shared strings and styles, and returns the part names by relationship id.
 func (w *workbook) loadRelatedParts() (map[string]string, error) {
 	partNames := make(map[string]string)
-	var stringsPart, stylesPart, themePart string
+	var stringsPart, stylesPart string
 	err := w.scanPart("xl/_rels/workbook.xml.rels", startHandler(func(_, attributes []byte) error {
 		name := resolveTarget("xl", attributes)
 		if partNames[getAttributeText(attributes, "Id")] = name; len(partNames) > maxRelationshipCount {
@@ -131,16 +131,9 @@ func (w *workbook) loadRelatedParts() (map[string]string, error) {
 			stringsPart = name
 		case "styles":
 			stylesPart = name
-		case "theme":
-			themePart = name
 		}
 		return nil
 	}))
-	// Some programs list a theme that they do not write.
-	if err == nil && w.parts[strings.ToLower(themePart)] != nil {
-		err = w.scanPart(themePart, startHandler(w.styles.colours.theme.startElement))
-		w.sharedStrings.theme = w.styles.colours.theme
-	}
 	if err == nil && stringsPart != "" {
 		if file := w.parts[strings.ToLower(stringsPart)]; file != nil {
 			// Growing in steps would allocate five times the final size.
@@ -161,11 +154,10 @@ type stringTable struct {
 	// effects is parallel to ends.
 	effects     []textEffects
 	nextEffects textEffects
-	theme       themePalette
 }
 
 func (t *stringTable) startElement(name, attributes []byte) error {
-	t.nextEffects.addElement(string(name), attributes, &t.theme)
+	t.nextEffects.addElement(string(name), attributes)
 	return nil
 }
 

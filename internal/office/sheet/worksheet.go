@@ -164,7 +164,7 @@ func (s *rowScanner) startElement(name, attributes []byte) error {
 	case "v", "is":
 		s.valueCount++
 	case "strike", "vertAlign", "color":
-		s.effects.addElement(string(name), attributes, &s.book.styles.colours.theme)
+		s.effects.addElement(string(name), attributes)
 	}
 	return nil
 }
@@ -194,10 +194,7 @@ func (s *rowScanner) endElement(name, text []byte) error {
 		}
 		cell.IsStruck = cell.IsStruck || s.book.styles.isStruck(s.styleIndex)
 		cell.HasTextEffect = cell.HasTextEffect || cell.IsStruck
-		if !colours.Font.IsRed() {
-			colours.Font = cmp.Or(cell.Colours.Font, colours.Font)
-		}
-		cell.Colours = colours
+		cell.Colours = Colours{Fill: colours.Fill, Font: cmp.Or(cell.Colours.Font, colours.Font)}
 		s.row.Cells = append(append(s.row.Cells, make([]Cell, gapSize)...), cell)
 		// Skipped columns and shared strings cost the caller time, and take no room in the XML.
 		return s.book.consumeBudget(gapSize + max(0, len(cell.Value)-len(text)))
@@ -246,7 +243,7 @@ func (s *rowScanner) decodeCell(text []byte) Cell {
 		return Cell{Kind: Invalid, Value: format.problem, display: s.book.formatSerial(string(text), format.problem)}
 	}
 	cell := decodeNumber(string(text))
-	if cell.Label, cell.LabelLocale = format.label, format.labelLocale; cell.Kind == Invalid {
+	if cell.Label = format.label; cell.Kind == Invalid {
 		cell.display = string(text)
 	} else if !strings.ContainsAny(cell.Value, "-.") {
 		cell.display = format.integerTemplate

@@ -106,12 +106,12 @@ func (s *Server) readList(stored draft) (*payout.List, error) {
 	list, err := payout.ReadList(data, payout.Options{
 		Currency: s.session.Currency, Separator: amount.ParseSeparator(stored.Form.Get("separator")), IsForm: true,
 		Worksheet: stored.Form.Get("sheet"), AccountColumn: stored.Form.Get("account_column"), AmountColumn: stored.Form.Get("amount_column"),
-		CommasSeparateColumns: stored.Form.Has("commas"),
+		CommasSeparateColumns: stored.Form.Has("commas"), Ignored: strings.Fields(stored.Form.Get("ignore")),
 	})
 	if err != nil {
 		return nil, err
 	}
-	return list, cmp.Or(wallet.CheckListSize(len(list.Rows)), list.Validate())
+	return list, cmp.Or(wallet.CheckListSize(len(list.Rows)), list.ValidateWithTotal(s.session.Currency, stored.Form.Get("total")))
 }
 
 type reviewView struct {
