@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/console"
@@ -86,44 +85,16 @@ func (f *optionalAPIFlags) useLedger(ctx context.Context, needsValidator bool, o
 	return operation()
 }
 
-// reviewProposal returns notes for the approver, or the reason why proposal cannot be signed or would be rejected.
-func (f *approvalFlags) reviewProposal(ctx context.Context, proposal *office.Proposal) ([]string, error) {
-	if f.session != nil {
-		if err := f.session.CheckChain(ctx, proposal); err != nil {
-			return nil, err
-		}
-		proposal.RoleProof = f.roles.Encode()
-	}
-	err := cmp.Or(proposal.CheckApprover(f.genesis, office.GetPublicKey(f.key)), proposal.CheckExpiry(f.genesis, f.now), proposal.CheckRepeatsKnown())
-	switch {
-	case err != nil:
-		return nil, err
-	case f.session == nil && proposal.IsPayoutApproval() && len(proposal.Approvals) == 0:
-		return []string{"the first approver was offline, and did not see what is already paid"}, nil
-	case f.session == nil:
-		return nil, nil
-	}
-	if err := proposal.CheckRoleChanges(f.roles.Roles); err != nil {
-		return nil, err
-	}
-	return f.session.ReviewAction(ctx, proposal.Action)
-}
-
 // approveProposal shows proposal and ownNotes, asks for confirmation, signs it and writes it to path.
 func (f *approvalFlags) approveProposal(ctx context.Context, proposal *office.Proposal, path string, ownNotes ...string) error {
-	notes, err := f.reviewProposal(ctx, proposal)
-	notes = append(slices.DeleteFunc(notes, func(note string) bool { return slices.Contains(ownNotes, note) }), ownNotes...)
-	if err == nil && proposal.IsPayoutApproval() && len(proposal.Approvals) == 0 {
-		proposal.Notes = append(proposal.Notes, notes...)
-	}
+	reviewer := office.Reviewer{Genesis: f.genesis, Key: office.GetPublicKey(f.key), Session: f.session, Roles: f.roles, Now: f.now}
+	notes, err := reviewer.ReviewProposal(ctx, proposal, ownNotes...)
 	fmt.Fprint(standardOutput, proposal.Describe(f.genesis))
 	if err != nil {
 		return err
 	}
 	for _, note := range notes {
-		if !slices.Contains(proposal.Notes, note) {
-			fmt.Fprintln(os.Stderr, "Note:", note)
-		}
+		fmt.Fprintln(os.Stderr, "Note:", note)
 	}
 	if err := console.Confirm(ctx, "Approve this?", f.Yes); err != nil {
 		return err

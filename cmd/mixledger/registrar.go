@@ -15,7 +15,6 @@ import (
 	"github.com/bilvana/mixledger/internal/crypto/token"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/office"
-	"github.com/bilvana/mixledger/internal/office/enrolment"
 	"github.com/bilvana/mixledger/internal/storage/keyfile"
 	"github.com/bilvana/mixledger/internal/wallet"
 	"github.com/bilvana/mixledger/internal/wallet/qr"
@@ -100,7 +99,7 @@ func (c *registrarInviteCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	return c.printCode(enrolment.EncodeInvitation(append(period.Certificate(), period.RoleProof...)))
+	return c.printCode(period.EncodeInvitation())
 }
 
 type grantFlags struct {

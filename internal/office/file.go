@@ -92,7 +92,7 @@ func WriteReport(path string, write func(io.Writer) error) error {
 func replaceTable(path string, write func(io.Writer) error) error {
 	return vfs.ReplaceFile(path, func(output io.Writer) error {
 		if strings.EqualFold(filepath.Ext(path), ".xlsx") {
-			output = newWorkbookOutput(output)
+			output = NewWorkbookOutput(output)
 		}
 		return write(output)
 	})

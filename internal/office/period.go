@@ -6,6 +6,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/crypto/token"
+	"github.com/bilvana/mixledger/internal/office/enrolment"
 )
 
 // periodMagic starts a period file that holds a role proof before the issuer.
@@ -24,6 +25,16 @@ func (p Period) Encode() []byte {
 		return p.Issuer.Encode()
 	}
 	return append(wire.AppendSized([]byte(periodMagic), p.RoleProof), p.Issuer.Encode()...)
+}
+
+// EncodeInvitation returns the code that is the same for every phone of the period.
+func (p Period) EncodeInvitation() string {
+	return enrolment.EncodeInvitation(append(p.Certificate(), p.RoleProof...))
+}
+
+// DecodeRequest finds a phone's request in code, and refuses one that answers another period's invitation.
+func (p Period) DecodeRequest(code string) (enrolment.Request, error) {
+	return decodeLine([]string{code}, enrolment.ComputePeriodID(p.Certificate()))
 }
 
 // DecodePeriod inverts Period.Encode. A phone verifies RoleProof.

@@ -84,6 +84,11 @@ func (o *Office) CheckComplete(ctx context.Context, name string) (string, error)
 	return o.DescribePayout(record), err
 }
 
+// ListOutcomes returns the state that record gives each row of list.
+func (o *Office) ListOutcomes(record api.Payout, list *payout.List) []payout.Outcome {
+	return listRowOutcomes(record, list, amount.GetCurrency(o.Client.Genesis))
+}
+
 // listRowOutcomes returns the state of each row of list. A payable row has a Reason if it cannot be paid now.
 func listRowOutcomes(record api.Payout, list *payout.List, currency amount.Currency) []payout.Outcome {
 	outcomes := make([]payout.Outcome, len(list.Rows))

@@ -22,7 +22,8 @@ type workbookOutput struct {
 	isNumber  []bool // by column
 }
 
-func newWorkbookOutput(output io.Writer) *workbookOutput {
+// NewWorkbookOutput returns a writer that makes a sheet.Writer write XLSX to output.
+func NewWorkbookOutput(output io.Writer) io.Writer {
 	return &workbookOutput{Writer: output, workbook: sheet.NewWorkbookWriter(output)}
 }
 

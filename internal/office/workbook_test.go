@@ -12,7 +12,7 @@ import (
 func BenchmarkWorkbook(b *testing.B) {
 	approvers := fmt.Sprintf("%064x %064x", rand.Uint64(), rand.Uint64())
 	for b.Loop() {
-		output := newWorkbookOutput(io.Discard)
+		output := NewWorkbookOutput(io.Discard).(*workbookOutput)
 		output.WriteRow([]string{"row", "account", "amount", "reference", "status", "reason"})
 		for index := range 60_000 {
 			number := strconv.Itoa(rand.IntN(10_000_000))
