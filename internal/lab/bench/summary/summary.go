@@ -46,6 +46,7 @@ type Summary struct {
 	Singles Group            `json:"singles"`
 	Carried Group            `json:"carried"`
 	Faults  []FaultWindow    `json:"faults"`
+	Halts   []Halt           `json:"halts"`
 	Usage
 	PhoneBytesPerHour float64 `json:"phone_bytes_per_hour"`
 	PhoneCPUCores     float64 `json:"phone_cpu_cores"`
@@ -78,6 +79,7 @@ func Build(input Input) *Summary {
 		Singles:         summarizeGroup(payments, func(p *record.Payment) bool { return p.ListRows == 0 }),
 		Carried:         summarizeGroup(payments, func(p *record.Payment) bool { return p.Carrier != nil }),
 		Faults:          input.summarizeFaults(),
+		Halts:           input.summarizeHalts(),
 		Usage:           resources.measureRun(),
 		PhoneCPUCores:   input.PhoneCPUCores,
 		PhoneResidentMB: float64(input.PhoneResidentBytes) / bytesPerMB,
@@ -126,6 +128,9 @@ func (s *Summary) String() string {
 			printGroup("  first three slots", fault.Onset.Group, "; ", fault.Degradation)
 			printGroup("  from the fourth slot", fault.Sustained.Group)
 		}
+	}
+	for _, halt := range s.Halts {
+		fmt.Fprintln(&text, halt)
 	}
 	fmt.Fprintf(&text, "outcomes:   %d confirmed, %d rejected, in %d signed transactions\n", s.Confirmed, s.Rejected, s.SignedTransactions)
 	fmt.Fprintf(&text, "blocks:     interval p50 %.2f s, max %.2f s\n", s.BlockInterval.P50/1000, s.BlockInterval.Max/1000)

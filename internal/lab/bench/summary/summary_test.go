@@ -2,6 +2,7 @@ package summary
 
 import (
 	"encoding/json"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -81,4 +82,26 @@ func TestBacklogIsGoneWhenOverduePaymentsHaveOutcomes(t *testing.T) {
 	if first, second := faults[0].Backlog.String(), faults[1].Backlog.String(); first != "backlog 300, gone 23 s after healing" || second != "backlog 51, never gone" {
 		t.Errorf("the backlogs are %q and %q", first, second)
 	}
+}
+
+func TestHaltIsMeasuredFromTheLastUndoneFault(t *testing.T) {
+	input := buildInput()
+	input.Scenario.Faults = []scenario.Fault{{At: 10, Count: 1, Duration: 20}, {At: 10, Count: 3, Duration: 4, Stagger: 2}, {At: 35, Count: 1}}
+	input.Blocks = nil
+	for _, committedMs := range []int64{3000, 43_000, 53_000, 63_000, 73_000} {
+		input.Blocks = append(input.Blocks, Block{ProposedMs: committedMs - 500, CommittedMs: committedMs})
+	}
+	const prefix = "[halt after 3 s, healed at 30 s: "
+	requireHalts := func(expected string) {
+		t.Helper()
+		if halts := fmt.Sprint(Build(input).Halts); halts != expected {
+			t.Errorf("halts are %s, expected %s", halts, expected)
+		}
+	}
+	input.Payments[200].FinalMs = new(int64(64_000))
+	requireHalts(prefix + "first block 13.0 s later, every outcome within 2 more blocks]")
+	input.Payments[200].FinalMs = nil
+	requireHalts(prefix + "first block 13.0 s later, and some payments never had an outcome]")
+	input.Blocks = input.Blocks[:1]
+	requireHalts(prefix + "no further block]")
 }

@@ -1,0 +1,76 @@
+package summary
+
+import (
+	"fmt"
+	"slices"
+)
+
+// haltSlotCount is the number of slots without a block from which the chain counts as halted.
+const haltSlotCount = 3
+
+// Halt describes a period without blocks, and the recovery from it.
+type Halt struct {
+	// LastBlockMs is the commit before the halt.
+	LastBlockMs int64 `json:"last_block_ms"`
+	// HealedMs is when the last fault was undone during the halt, or LastBlockMs if none was.
+	HealedMs int64 `json:"healed_ms"`
+	// FirstBlockMs is the time from HealedMs to the next commit, or nil without one.
+	FirstBlockMs *int64 `json:"first_block_after_healing_ms"`
+	// FurtherBlockCount is the number of blocks after that one until every payment that was offered before it had an
+	// outcome, or nil if one never had.
+	FurtherBlockCount *int `json:"further_blocks_until_outcomes"`
+}
+
+func (h Halt) String() string {
+	text := fmt.Sprintf("halt after %.0f s, healed at %.0f s: ", float64(h.LastBlockMs)/1000, float64(h.HealedMs)/1000)
+	if h.FirstBlockMs == nil {
+		return text + "no further block"
+	}
+	text += fmt.Sprintf("first block %.1f s later, ", float64(*h.FirstBlockMs)/1000)
+	if h.FurtherBlockCount == nil {
+		return text + "and some payments never had an outcome"
+	}
+	return text + fmt.Sprintf("every outcome within %d more blocks", *h.FurtherBlockCount)
+}
+
+func (input *Input) summarizeHalts() []Halt {
+	halts := []Halt{}
+	for index, block := range input.Blocks {
+		later, endMs := input.Blocks[index+1:], block.CommittedMs
+		if len(later) > 0 {
+			endMs = later[0].CommittedMs
+		} else if len(input.Samples) > 0 {
+			endMs = input.Samples[len(input.Samples)-1].TimeMs
+		}
+		if endMs-block.CommittedMs <= haltSlotCount*input.SlotMs {
+			continue
+		}
+		halt := Halt{LastBlockMs: block.CommittedMs, HealedMs: block.CommittedMs}
+		for _, fault := range input.Scenario.Faults {
+			if undoneMs := fault.ComputeEnd().Milliseconds(); fault.Duration > 0 && undoneMs <= endMs {
+				halt.HealedMs = max(halt.HealedMs, undoneMs)
+			}
+		}
+		if len(later) > 0 {
+			halt.FirstBlockMs, halt.FurtherBlockCount = new(endMs-halt.HealedMs), input.countBlocksUntilOutcomes(endMs, later[1:])
+		}
+		halts = append(halts, halt)
+	}
+	return halts
+}
+
+// countBlocksUntilOutcomes returns how many of blocks were proposed before the last outcome of the payments offered
+// before endMs, or nil if one of those has none.
+func (input *Input) countBlocksUntilOutcomes(endMs int64, blocks []Block) *int {
+	var lastOutcomeMs int64
+	for _, payment := range selectWindow(input.Payments, 0, endMs) {
+		if payment.FinalMs == nil {
+			return nil
+		}
+		lastOutcomeMs = max(lastOutcomeMs, *payment.FinalMs)
+	}
+	if index := slices.IndexFunc(blocks, func(block Block) bool { return block.ProposedMs > lastOutcomeMs }); index >= 0 {
+		return &index
+	}
+	return new(len(blocks))
+}
