@@ -81,6 +81,8 @@ type ProbeReply struct {
 	Keys []SignerKey
 	// HasReachedThird means that the sender has the blocks of a third of the stake that is trusted or has said so too.
 	HasReachedThird bool
+	// IsOriginal means that the sender's disk is not stale, and that a check of its identity has shown it to be no copy.
+	IsOriginal bool
 }
 
 // GetKind implements Message.
@@ -89,7 +91,8 @@ func (*ProbeReply) GetKind() Kind { return KindProbeReply }
 func (p *ProbeReply) appendTo(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(binary.BigEndian.AppendUint64(buffer, p.Nonce), p.Height)
 	buffer = appendInteger(binary.AppendUvarint(buffer, p.Horizon), int(p.Disk))
-	return wire.AppendBool(wire.AppendList(AppendOptionalCertificate(buffer, p.Witness), p.Keys), p.HasReachedThird)
+	buffer = wire.AppendList(AppendOptionalCertificate(buffer, p.Witness), p.Keys)
+	return wire.AppendBool(wire.AppendBool(buffer, p.HasReachedThird), p.IsOriginal)
 }
 
 func (p *ProbeReply) readFrom(reader *wire.Reader) {
@@ -97,6 +100,6 @@ func (p *ProbeReply) readFrom(reader *wire.Reader) {
 		Nonce: reader.Uint64(), Height: reader.Bounded(maxHeight), Horizon: reader.Bounded(maxHeight),
 		Disk:    DiskState(readInteger(reader, int(DiskTrusted))),
 		Witness: ReadOptionalCertificate(reader), Keys: wire.ReadList(reader, chain.MaxValidators, readSignerKey),
-		HasReachedThird: reader.Bool(),
+		HasReachedThird: reader.Bool(), IsOriginal: reader.Bool(),
 	}
 }

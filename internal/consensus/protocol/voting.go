@@ -109,6 +109,8 @@ type Status struct {
 	UnixMilliseconds int64
 	// Resumed is that of the sender's chain.
 	Resumed ResumedChain
+	// Diverted means that only a pending restart keeps the sender from voting in the ordinary rounds.
+	Diverted bool
 }
 
 // GetKind implements Message.
@@ -116,7 +118,7 @@ func (*Status) GetKind() Kind { return KindStatus }
 
 func (s *Status) appendTo(buffer []byte) []byte {
 	buffer = appendInteger(s.appendPosition(buffer), int(s.Step))
-	buffer = wire.AppendBool(wire.AppendBool(buffer, s.Voting), s.Reply)
+	buffer = wire.AppendBool(wire.AppendBool(wire.AppendBool(buffer, s.Voting), s.Diverted), s.Reply)
 	buffer = appendInteger(binary.AppendUvarint(buffer, s.Snapshot.Height), s.Snapshot.Size)
 	buffer = append(binary.BigEndian.AppendUint32(buffer, s.Snapshot.RosterEpoch), s.Snapshot.ContentHash[:]...)
 	buffer = wire.AppendList(wire.AppendList(buffer, s.Votes), s.Certificates)
@@ -126,7 +128,7 @@ func (s *Status) appendTo(buffer []byte) []byte {
 func (s *Status) readFrom(reader *wire.Reader) {
 	*s = Status{
 		Position: readPosition(reader), Step: tendermint.Step(readInteger(reader, int(tendermint.StepPrecommit))),
-		Voting: reader.Bool(), Reply: reader.Bool(),
+		Voting: reader.Bool(), Diverted: reader.Bool(), Reply: reader.Bool(),
 		Snapshot: SnapshotOffer{
 			Height: reader.Bounded(maxHeight), Size: readInteger(reader, MaxSnapshotSize), RosterEpoch: reader.Uint32(), ContentHash: chain.ReadHash(reader),
 		},

@@ -6,6 +6,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/blocksync"
+	"github.com/bilvana/mixledger/internal/consensus/signer"
 	"github.com/bilvana/mixledger/internal/ledger"
 	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
@@ -122,6 +123,8 @@ type Status struct {
 	Disk string `json:"disk"`
 	// DiskIsCopy reports that an unchecked disk is known to be a copy.
 	DiskIsCopy bool `json:"disk_is_copy,omitempty"`
+	// Resumption is nil unless the disk is unchecked and no known copy.
+	Resumption *signer.Resumption `json:"resumption,omitempty"`
 	// LacksIntactThird reports that too many disks are stale or unconfirmed copies for a restart to complete.
 	LacksIntactThird bool `json:"lacks_intact_third,omitempty"`
 	// Forked reports that the roster has certified two chains. The validator abstains until a restart.

@@ -61,11 +61,21 @@ func (g *guard) setTip(t *tip) {
 	g.adoptResumedClaims()
 }
 
-// maySign reports whether the validator may vote and propose in an ordinary round of the current height. Only a
-// restart can decide a height of an old format.
-func (g *guard) maySign() bool {
-	needsRestart := g.roster.Format < chain.CurrentFormat || g.isInRestartRound || g.signer.IsRestartApproved() || g.isForked()
-	return g.self != noValidator && g.signer.MaySign() && g.isCaughtUp() && !needsRestart
+// maySign reports whether the validator may vote and propose in an ordinary round of the current height.
+func (g *guard) maySign() bool { return g.isEligible() && !g.isRestartPending() }
+
+// isDiverted reports whether only a pending restart keeps the validator from the ordinary rounds, and others may
+// join it there.
+func (g *guard) isDiverted() bool {
+	return g.isRestartPending() && g.isEligible() && g.signer.MayBeJoined()
+}
+
+func (g *guard) isRestartPending() bool { return g.isInRestartRound || g.signer.IsRestartApproved() }
+
+// isEligible reports whether the validator needs no operator to vote. Only an approved restart can decide a height of an
+// old format, or one after a fork.
+func (g *guard) isEligible() bool {
+	return g.self != noValidator && g.signer.MaySign() && g.isCaughtUp() && g.roster.Format == chain.CurrentFormat && !g.isForked()
 }
 
 // mayRestart reports whether the validator takes part in the restart rounds of the current height.
@@ -164,7 +174,7 @@ func (g *guard) announceVoting(position protocol.Position, offer protocol.Snapsh
 	}
 	g.announcedAt, g.wasVoting = g.clock.now, isVoting
 	g.clock.wakeAt(g.clock.now.Add(g.peers.scaleInterval(statusInterval)))
-	status := &protocol.Status{Position: position, Voting: g.maySignIn(position.Round), Reply: true, Snapshot: offer, Resumed: g.resumed}
+	status := &protocol.Status{Position: position, Voting: g.maySignIn(position.Round), Diverted: g.isDiverted(), Reply: true, Snapshot: offer, Resumed: g.resumed}
 	g.outbox.broadcast(g.roster.Occupied(), PriorityVote, hasChanged, status)
 }
 

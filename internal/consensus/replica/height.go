@@ -28,6 +28,10 @@ type heightState struct {
 	rounds        map[tendermint.Round]*roundState
 	claimedRounds map[chain.ValidatorID]tendermint.Round
 	voters        chain.Bitmap // who claims to have voted at this height
+	// diverted holds the peers whose latest Status of this height has Diverted. joinTimer runs while only the restart
+	// rounds can have a quorum.
+	diverted  chain.Bitmap
+	joinTimer timer
 	// isJoinedLate means that a restart or a download led to this height, and that no round has started since.
 	isJoinedLate bool
 
@@ -92,6 +96,9 @@ func (h *heightState) handleStatus(from chain.ValidatorID, status *protocol.Stat
 		if h.guard.witnessVote(from, vote); vote.Vote.Height == h.height {
 			h.handleVote(from, vote)
 		}
+	}
+	if h.diverted.Clear(from); status.Height == h.height && status.Diverted {
+		h.diverted.Set(from)
 	}
 	if status.Height == h.height && (!status.Voting || !signer.IsRestartRound(status.Round)) {
 		h.forgetApproval(from)

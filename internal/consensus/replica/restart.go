@@ -17,6 +17,9 @@ import (
 // restartProposalDelay runs from a quorum's entry into a restart round, and lets certificates and blocks spread.
 const restartProposalDelay = 2 * time.Second
 
+// restartJoinDelay lets the operators' approvals complete a restart, or further members complete an ordinary quorum.
+const restartJoinDelay = 5 * time.Second
+
 // A faulty validator can split those proposals, by revealing a quorum to some validators just before them. So from
 // firstLeaderRound on the members take turns as leader, and the others wait twice as long and propose the block of its prevote.
 const firstLeaderRound = chain.RestartRound + 3
@@ -112,6 +115,35 @@ func (h *heightState) advanceRestart() {
 		}
 	}
 	h.sendVotes()
+}
+
+// joinRestart enters the restart rounds without an approval if the eligible validators are a quorum, and those left in
+// the ordinary rounds are none. The approvers cannot return to a lower round, so the chain would otherwise stay halted.
+// Such a quorum has trusted disks, and for it a restart round is a round like any other.
+func (h *heightState) joinRestart() {
+	if !h.isJoinNeeded() {
+		h.joinTimer = timer{}
+		return
+	}
+	if !h.joinTimer.isSet {
+		h.clock.setTimer(&h.joinTimer, restartJoinDelay)
+	}
+	if h.clock.hasExpired(&h.joinTimer) {
+		h.logger.Warn("joining the restart rounds, since approvals have left the ordinary rounds without a quorum", "height", h.height)
+		h.countSlowPath("restart joined")
+		h.guard.signer.JoinRestart()
+		h.emit(approvalsChanged)
+	}
+}
+
+func (h *heightState) isJoinNeeded() bool {
+	if h.diverted.Count() == 0 || h.certificates.decision != nil || !h.guard.isEligible() || h.guard.signer.IsRestartApproved() {
+		return false
+	}
+	voters := h.guard.listVoters()
+	eligible := voters.Union(h.peers.removeSuspects(h.diverted))
+	eligible.Set(h.self)
+	return !h.roster.IsQuorum(h.roster.SumStake(voters)) && h.roster.IsQuorum(h.roster.SumStake(eligible))
 }
 
 // renewApproval repeats a restart whose block has left too much stake stale. A stale approver that started after

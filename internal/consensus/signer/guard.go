@@ -77,6 +77,7 @@ func (s *Signer) AnswerProbe(from chain.VoteKey, probe *protocol.Probe) *protoco
 		reply.Disk = protocol.DiskStale // It has probably lost its witnesses.
 	}
 	reply.HasReachedThird = s.hasReachedThird && reply.Disk != protocol.DiskStale && !s.isChecked
+	reply.IsOriginal = s.isOriginal()
 	if record.Height == reply.Horizon && record.State.LockedRound != tendermint.NoRound {
 		reply.Horizon++
 	}
@@ -92,8 +93,11 @@ func (s *Signer) HandleReply(from chain.VoteKey, reply *protocol.ProbeReply) err
 	sender := s.getPeer(from)
 	s.hasNewInput = true
 	if previous := sender.reply; previous == nil ||
-		previous.Disk != protocol.DiskTrusted && (previous.Disk != reply.Disk || reply.HasReachedThird && !previous.HasReachedThird) {
-		sender.reply = &protocol.ProbeReply{Height: reply.Height, Horizon: reply.Horizon, Disk: reply.Disk, HasReachedThird: reply.HasReachedThird}
+		previous.Disk != protocol.DiskTrusted && (previous.Disk != reply.Disk || reply.HasReachedThird && !previous.HasReachedThird ||
+			reply.IsOriginal && !previous.IsOriginal) {
+		sender.reply = &protocol.ProbeReply{
+			Height: reply.Height, Horizon: reply.Horizon, Disk: reply.Disk, HasReachedThird: reply.HasReachedThird, IsOriginal: reply.IsOriginal,
+		}
 	}
 	if sender.intactReply == nil && sender.reply.Disk >= protocol.DiskIntact {
 		sender.intactReply = sender.reply
@@ -184,21 +188,27 @@ func (s *Signer) selectPeers(roster *chain.Roster, predicate func(*peer) bool) (
 	return selected
 }
 
+// listReachedMembers returns this validator and the members whose replies claim no block above the tip. Those in ahead
+// have lost blocks above the tip, and with them their witnesses.
+func (s *Signer) listReachedMembers() (reached, ahead chain.Bitmap) {
+	roster := s.tip.Roster
+	reached = s.selectPeers(roster, func(p *peer) bool { return p.reply.Height <= s.tip.Height })
+	if self, isMember := roster.FindVoteKey(s.state.key); isMember {
+		reached.Set(self)
+	}
+	return reached, s.selectPeers(roster, func(p *peer) bool { return p.reply.Horizon > s.tip.Height+2 })
+}
+
 // checkReplies counts a reply only once the tip has reached the height that it claims, so a false claim costs its
 // sender's stake and nothing else. A stale peer has forgotten its witnesses too, so its reply does not count as a check.
 //
 // A quorum of unchecked disks proves nothing, since all of them may be old. A trusted third shares a validator with
-// every certificate. Without one, any missing member may be the only one that remembers a block. A peer that has
-// reached such a third has all the blocks that it had, and so counts for one while a halt withholds the quorum.
+// every certificate. A peer that has reached such a third has all the blocks that it had, and so counts for one while
+// a halt withholds the quorum. Without one, the rules of resumption.go apply.
 func (s *Signer) checkReplies(now time.Time, hasReached func(time.Time) bool) {
 	roster := s.tip.Roster
-	reached := s.selectPeers(roster, func(p *peer) bool { return p.reply.Height <= s.tip.Height })
-	// These have lost blocks above the tip, and with them their witnesses.
-	ahead := s.selectPeers(roster, func(p *peer) bool { return p.reply.Horizon > s.tip.Height+2 })
+	reached, ahead := s.listReachedMembers()
 	trusted := reached.Subtract(ahead).Intersect(s.selectPeers(roster, func(p *peer) bool { return p.reply.Disk == protocol.DiskTrusted || p.reply.HasReachedThird }))
-	if self, isMember := roster.FindVoteKey(s.state.key); isMember {
-		reached.Set(self)
-	}
 	s.checkAt, s.hasReachedThird = time.Time{}, !s.tip.HasLaterRoster && roster.IncludesHonest(roster.SumStake(trusted))
 	if s.tip.HasLaterRoster {
 		return
@@ -223,10 +233,8 @@ func (s *Signer) checkReplies(now time.Time, hasReached func(time.Time) bool) {
 		return
 	}
 	isFirstStart := s.isLaunching && s.tip.Height == 0 && s.state.record.Height == 0
-	hasHeardAll := reached.Subtract(ahead) == roster.Occupied() && s.state.record.Height <= s.tip.Height+2
 	s.isSynchronized = true
-	s.isConfirmed = s.isConfirmed || s.hasReachedThird ||
-		isFirstStart || !s.config.IsCopy && hasHeardAll && hasWaitedUntil(s.startedAt.Add(LaterRosterWait))
+	s.isConfirmed = s.isConfirmed || s.hasReachedThird || isFirstStart || s.isConfirmedByUncheckedPeers(reached.Subtract(ahead), now, hasWaitedUntil)
 	s.isChecked = s.isConfirmed && roster.IsQuorum(roster.SumStake(reached.Subtract(s.listStalePeers())))
 }
 

@@ -3,7 +3,7 @@
 // A validator cannot tell an old copy of its disk from one that was merely offline, so every process starts in
 // protocol.DiskUnchecked and probes its peers:
 //
-//	unchecked --a trusted third or every member has replied--> intact --a quorum that is not stale has replied--> trusted
+//	unchecked --a trusted third, every member or a supermajority has replied--> intact --a quorum that is not stale has replied--> trusted
 //	any state --a witness of a lost vote--> stale     (an empty disk starts here; durable)
 //	stale -----a quorum of trusted peers had not precommitted the last block--> trusted
 //
@@ -83,10 +83,14 @@ type Signer struct {
 	startedAt, quorumAt, checkAt           time.Time
 	isLaunching                            bool
 	isSynchronized, isConfirmed, isChecked bool
+	// supermajorityAt is when the replies of a supermajority first counted, or zero.
+	supermajorityAt time.Time
 	// hasReachedThird is protocol.ProbeReply.HasReachedThird, as of the latest check of the replies.
 	hasReachedThird bool
 	// approvedHeight is the first height of the operator's approval of a restart, or 0.
 	approvedHeight uint64
+	// isApprovalLoaded means that approvedHeight was read from the disk.
+	isApprovalLoaded bool
 	// renewedHeight is the height of the latest RenewApproval, or 0.
 	renewedHeight uint64
 	// hasOperatorApproval means that the approval was given to this process, and not read from the disk. isAttested
@@ -128,7 +132,7 @@ func Open(config Config) (*Signer, error) {
 	}
 	s.config.IsCopy = config.IsCopy || s.state.record.Height < config.MinHeight
 	if record := s.state.record; !s.state.isStale && IsRestartRound(record.State.Round) {
-		s.approvedHeight = record.Height
+		s.approvedHeight, s.isApprovalLoaded = record.Height, true
 	}
 	return s, nil
 }
