@@ -20,6 +20,7 @@ const (
 	incidentAbandonedRestart          // a third starts with empty disks, approves a restart, and gets its disks back
 	incidentLostLock                  // all lose power, and the only locked validator its copy of the block
 	incidentWipeAfterRestart          // never drawn; see restartwipe.go
+	incidentBlackout                  // see blackout.go
 )
 
 // drawIncident turns some runs with independent faults into runs with an incident, unless random is nil.
@@ -67,6 +68,8 @@ func (sim *simulation) scheduleIncident() {
 		sim.scheduleAfter(sim.drawDuration(third), sim.loseLockedBlock)
 	case incidentWipeAfterRestart:
 		sim.scheduleAfter(2*time.Second+sim.drawDuration(5*time.Second), sim.wipeAfterRestart)
+	case incidentBlackout:
+		sim.scheduleBlackout()
 	}
 }
 
@@ -162,7 +165,7 @@ func (n *node) checkTrustedRollback() {
 		if sim.scenario.incident == incidentMassRestore && witness.replica != nil && witness.replica == r.processes[index] {
 			_, isPolling = witness.findLink(n.validator)
 		}
-		if n.isCopy || !witness.hasReplacedDisk && r.durableHeights[index] >= height+2 && (isMember && hasSigned || isPolling) {
+		if n.isCopy || !witness.hasReplacedDisk && r.durableHeights[index] >= height+2 && (isMember && hasSigned && !sim.mayOverlook(witness) || isPolling) {
 			sim.reportViolation(ViolationRollback, "%s accepts a disk of height %d, although block %d was saved", n.name, height, r.savedHeight)
 		}
 	}

@@ -40,6 +40,8 @@ type node struct {
 	hasReplacedDisk  bool
 	// isCopy means that the disk was restored file by file, and has not been trusted since.
 	isCopy bool
+	// hasUnknownIdentity means that the file system cannot show whether the disk is a copy.
+	hasUnknownIdentity bool
 	// durableHeight is the height that an intact disk must recover.
 	durableHeight uint64
 	// recoveryHeight is non-zero while the node may not vote because its disk was replaced.
@@ -111,8 +113,8 @@ func (n *node) start() {
 		Signer: n.validator.signer, Scheme: chaintest.AdditiveScheme{}, FS: n.disk, Network: n, Seed: sim.random.Uint64(), Logger: n.createLogger(),
 		GetResumeTime:    func() time.Time { return n.resumeTime },
 		AccountsPerRange: len(sim.scenario.allocation) / pickElement(sim.random, 1, 1, 2, 4),
-		IsCopy:           n.isCopy,
-		OnLinks:          func(links *blocksync.Links) { n.links = links },
+		IsCopy:           n.isCopy, IsCheckedOriginal: !n.hasUnknownIdentity,
+		OnLinks: func(links *blocksync.Links) { n.links = links },
 		OnExecute: func(executed replica.Executed) {
 			if n.adversary != nil {
 				n.adversary.executed = append(n.adversary.executed, executed.Header)

@@ -58,6 +58,8 @@ type Options struct {
 	StallsOnly bool
 	// WipesAfterRestart gives every seed the schedule of restartwipe.go.
 	WipesAfterRestart bool
+	// Blackouts gives every seed a schedule of blackout.go.
+	Blackouts bool
 
 	// These are for tests, and do change the events. drawsNoIncident keeps a seed's independent faults, and needsIncident
 	// skips the seeds without one. script may modify the scenario and schedule events.
@@ -123,6 +125,7 @@ const (
 	maxEventCount  = 5_000_000
 	randomStream   = 0x73696d
 	incidentStream = randomStream + 1
+	blackoutStream = randomStream + 2
 )
 
 // Run simulates seed and returns at the first violation or at the end of the liveness phase.
@@ -163,9 +166,12 @@ func (sim *simulation) initialize() (err error) {
 		return err
 	}
 	if sim.options.WipesAfterRestart {
-		if err := sim.selectWipeAfterRestart(); err != nil {
-			return err
-		}
+		err = sim.selectWipeAfterRestart()
+	} else if sim.options.Blackouts || incidentRandom != nil && isBlackoutSeed(sim.result.Seed) {
+		err = sim.selectBlackout()
+	}
+	if err != nil {
+		return err
 	}
 	if sim.options.script != nil {
 		sim.options.script(sim)

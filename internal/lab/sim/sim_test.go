@@ -26,7 +26,7 @@ func TestSeedsKeepEveryProperty(t *testing.T) {
 	expected := []string{"replica event: snapshot installed", "replica event: block backfilled", "replica event: stale disk", "validators with evidence on chain",
 		"rollback: detected", "rollback: undetected", "replica drop: forged witness", "fault: quorum shift", "fault: " + faultReturnDisk.name,
 		"fault: stall", "fault: " + faultRestoreRecentBackup.name, "restart: blocks", "restart: pending blocks",
-		"incident: mass restore", "incident: abandoned restart", "incident: no genesis member remains", "fault: lose a locked block", "transitions looked up",
+		"incident: mass restore", "incident: blackout", "incident: abandoned restart", "incident: no genesis member remains", "fault: lose a locked block", "transitions looked up",
 		"inconsistent stripes", "forged shards", "equivocation by slot", "equivocation by range", "votes for a proposal",
 	}
 	for _, kind := range faultKinds {
@@ -120,5 +120,12 @@ func TestRestartBlockDoesNotReleaseAValidatorThatVotedAfterIt(t *testing.T) {
 	}
 	if wipeCount < 10 {
 		t.Errorf("%d of 20 runs lost a disk after a restart block, expected at least 10", wipeCount)
+	}
+}
+
+func TestBlackoutsResumeOrHaltOnBothSidesOfTheBoundary(t *testing.T) {
+	summary := RunSeeds(t.Context(), 0, 8, min(4, runtime.GOMAXPROCS(0)), Options{Blackouts: true})
+	for _, failure := range summary.Failures {
+		t.Errorf("seed %d: %v", failure.Seed, failure.Violation)
 	}
 }

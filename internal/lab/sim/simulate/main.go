@@ -23,12 +23,13 @@ type seedRange struct {
 	ForksOnly         bool   `help:"Disable the checks of single votes and certificates."`
 	StallsOnly        bool   `help:"Skip the seeds without stalled heights and restarts."`
 	WipesAfterRestart bool   `help:"Give every seed one schedule: a disk is lost right after a restart block."`
+	Blackouts         bool   `help:"Give every seed a blackout of 20 or more validators."`
 }
 
 type runCommand struct{ seedRange }
 
 func (c *runCommand) Run(ctx context.Context) error {
-	options := sim.Options{ForksOnly: c.ForksOnly, StallsOnly: c.StallsOnly, WipesAfterRestart: c.WipesAfterRestart}
+	options := sim.Options{ForksOnly: c.ForksOnly, StallsOnly: c.StallsOnly, WipesAfterRestart: c.WipesAfterRestart, Blackouts: c.Blackouts}
 	summary := sim.RunSeeds(ctx, c.First, c.Count, runtime.GOMAXPROCS(0), options)
 	if err := summary.WriteReport(os.Stdout); err != nil {
 		return err
@@ -43,10 +44,12 @@ type traceCommand struct {
 	Seed              uint64 `arg:""`
 	ForksOnly         bool   `help:"Disable the checks of single votes and certificates."`
 	WipesAfterRestart bool   `help:"As for run."`
+	Blackouts         bool   `help:"As for run."`
 }
 
 func (c *traceCommand) Run() error {
-	if violation := sim.Run(c.Seed, sim.Options{Trace: os.Stdout, ForksOnly: c.ForksOnly, WipesAfterRestart: c.WipesAfterRestart}).Violation; violation != nil {
+	options := sim.Options{Trace: os.Stdout, ForksOnly: c.ForksOnly, WipesAfterRestart: c.WipesAfterRestart, Blackouts: c.Blackouts}
+	if violation := sim.Run(c.Seed, options).Violation; violation != nil {
 		return violation
 	}
 	return nil

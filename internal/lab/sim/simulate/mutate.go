@@ -70,7 +70,10 @@ func (c *mutateCommand) findDetection(m mutation, report []byte) []byte {
 
 // runMutant runs batches of seeds until one detects m, and returns that batch's report.
 func (c *mutateCommand) runMutant(ctx context.Context, m mutation, executablePath string) (report, detection []byte) {
-	batchSize := uint64(200)
+	batchSize, hasBlackouts := uint64(200), c.Blackouts || strings.HasPrefix(m.name, blackoutMutationPrefix)
+	if hasBlackouts {
+		batchSize = 16 // These runs are long.
+	}
 	if c.AllSeeds {
 		batchSize = c.Count
 	}
@@ -78,7 +81,7 @@ func (c *mutateCommand) runMutant(ctx context.Context, m mutation, executablePat
 		// The exit status is non-zero whenever a seed fails, so the report decides.
 		report, _ = exec.CommandContext(ctx, executablePath, "run", "--first", strconv.FormatUint(c.First+offset, 10),
 			"--count", strconv.FormatUint(min(batchSize, c.Count-offset), 10), "--forks-only="+strconv.FormatBool(c.ForksOnly),
-			"--stalls-only="+strconv.FormatBool(c.StallsOnly),
+			"--stalls-only="+strconv.FormatBool(c.StallsOnly), "--blackouts="+strconv.FormatBool(hasBlackouts),
 			"--wipes-after-restart="+strconv.FormatBool(c.WipesAfterRestart || m.name == horizonsMutationName)).Output()
 		detection = c.findDetection(m, report)
 	}

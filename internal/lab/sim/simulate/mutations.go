@@ -17,6 +17,9 @@ type sourceEdit struct{ path, original, replacement string }
 // horizonsMutationName is the mutation that runs with sim.Options.WipesAfterRestart.
 const horizonsMutationName = "restart releases without horizons"
 
+// blackoutMutationPrefix starts the names of the mutations that run with sim.Options.Blackouts.
+const blackoutMutationPrefix = "blackout: "
+
 var mutations = []mutation{
 	{"no lock", sim.ViolationFork, []sourceEdit{
 		{"internal/consensus/tendermint/rules.go", "received.valid && lockPermits", "received.valid && (lockPermits || true)"},
@@ -64,7 +67,22 @@ var mutations = []mutation{
 		{"internal/consensus/signer/guard.go", " && p.intactReply.Horizon <= height", ""},
 	}},
 	{"unchecked quorum confirms a disk", sim.ViolationRollback, []sourceEdit{
-		{"internal/consensus/signer/guard.go", "reached.Subtract(ahead) == roster.Occupied()", "true"},
+		{"internal/consensus/signer/resumption.go", "answered == s.tip.Roster.Occupied()", "true"},
+	}},
+	{blackoutMutationPrefix + "three-quarters are a supermajority", sim.ViolationRollback, []sourceEdit{
+		{"internal/consensus/signer/resumption.go", "4*roster.TotalStake()/5", "3*roster.TotalStake()/4"},
+	}},
+	{blackoutMutationPrefix + "supermajority does not wait", sim.ViolationRollback, []sourceEdit{
+		{"internal/consensus/signer/resumption.go", "SupermajorityWait = time.Minute", "SupermajorityWait = LaterRosterWait"},
+	}},
+	{blackoutMutationPrefix + "unknown identity counts as original", sim.ViolationRollback, []sourceEdit{
+		{"internal/consensus/signer/resumption.go", "s.config.IsCheckedOriginal && ", ""},
+	}},
+	{blackoutMutationPrefix + "supermajority confirms no disk", sim.ViolationRecoveryDelay, []sourceEdit{
+		{"internal/consensus/signer/resumption.go", "!s.acceptsSupermajority() ||", "true ||"},
+	}},
+	{blackoutMutationPrefix + "nobody joins a restart", sim.ViolationLiveness, []sourceEdit{
+		{"internal/consensus/replica/restart.go", "if !h.isJoinNeeded() {", "if true {"},
 	}},
 	{"later roster is not looked up", sim.ViolationRollback, []sourceEdit{
 		{"internal/consensus/replica/links.go", "if r.err != nil {", "if true {"},
