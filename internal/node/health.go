@@ -170,8 +170,7 @@ func (s *Status) findProblem() string {
 		return "abstaining: its directory is a copy, and the validators that can confirm it hold less than a third of the stake; " +
 			"start the others, or see `mixledger restart show`"
 	case isUnchecked:
-		return "abstaining until every member has answered, since its disk could be an old copy; " +
-			"start the others, or see `mixledger restart show`"
+		return s.describeResumption()
 	case s.Replica.Abstaining && s.IsHalted():
 		return "abstaining while the chain is halted; if a third of the stake does so, see `mixledger restart`"
 	case s.Replica.Abstaining:

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
@@ -48,13 +49,23 @@ func (a Admin) DescribeRestart(ctx context.Context) (string, error) {
 		text.WriteString("the chain has forked: approve only once the operators have agreed which chain holds the confirmed payments\n")
 	}
 	text.WriteString(describeDiskRisk(status.Replica))
-	var missing []string
-	for id := range roster.Occupied().Subtract(status.Replica.RestartApprovers).All() {
-		missing = append(missing, roster.Members[id].Name)
+	if resumption := status.Replica.Resumption; resumption != nil {
+		fmt.Fprintf(&text, "not answered: %s\n", formatNames(roster, resumption.Missing))
+		if resumption.RemainingWait > 0 {
+			fmt.Fprintf(&text, "no approval is needed: the chain resumes by itself in %v\n", resumption.RemainingWait.Round(time.Second))
+		}
 	}
 	fmt.Fprintf(&text, "approved: stake %d of %d, of which more than two-thirds are needed\nnot approved: %s\n",
-		roster.SumStake(status.Replica.RestartApprovers), roster.TotalStake(), cmp.Or(strings.Join(missing, ", "), "none"))
+		roster.SumStake(status.Replica.RestartApprovers), roster.TotalStake(), formatNames(roster, roster.Occupied().Subtract(status.Replica.RestartApprovers)))
 	return text.String(), nil
+}
+
+func formatNames(roster *chain.Roster, members chain.Bitmap) string {
+	var names []string
+	for id := range members.Intersect(roster.Occupied()).All() {
+		names = append(names, roster.Members[id].Name)
+	}
+	return cmp.Or(strings.Join(names, ", "), "none")
 }
 
 // describeDiskRisk returns what the operator of an unchecked disk must know before an approval, or "".
