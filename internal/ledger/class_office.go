@@ -189,6 +189,28 @@ func buildOfficeRules() [256]officeRule {
 	return rules
 }
 
+// IsCurrent reports whether format 5 admits the transaction. Of an office kind it admits only the forms that carry every
+// guard which their signers can supply: offline signers may know no block.
+func (c *UnsignedTransaction) IsCurrent() bool {
+	switch hasExpiry, hasKnownHeight := c.ExpirySlot != 0, c.KnownHeight != 0; c.Kind {
+	case KindPayment, KindPayout, KindCancel:
+		return c.Encoding == EncodingCurrent
+	case KindEnrol:
+		return true
+	case KindIssue:
+		return hasExpiry && c.RepeatSlot == 0
+	case KindRedeem, KindClosePayout:
+		return hasExpiry
+	case KindUnfreeze:
+		return c.BindsSigner
+	case KindFreeze, KindReplaceKey, KindReversePayout, KindChangeRoles:
+		return hasKnownHeight
+	case KindFundPayout:
+		return hasKnownHeight || len(c.Revision.Repeats) == 0
+	}
+	return false
+}
+
 // IsPayoutApproval reports whether the kind approves a payout, in any format.
 func (k Kind) IsPayoutApproval() bool { return k.hasField(fieldPayers) }
 

@@ -62,6 +62,7 @@ func (r *Replica) listTasks() []task {
 		{r.commitDecidedBlock, certificateAdded | blockAdded},
 		{r.commitStoredBlock, roundEntered},
 		{r.updateGuard, roundEntered | peerStateReceived | certificateAdded | approvalsChanged},
+		{func() { r.current.joinRestart() }, roundChanges | messageReceived | suspectsChanged | approvalsChanged},
 		{func() { r.current.startRound() }, roundChanges | progressClaimed},
 		{func() { r.current.sendHandoff() }, roundChanges | suspectsChanged | planChanged},
 		{func() { r.current.buildRanges() }, roundChanges | planChanged | contributionReceived},
@@ -162,7 +163,8 @@ func (r *Replica) GetStatus() Status {
 		CaughtUp: r.guard.isCaughtUp(), Abstaining: !r.guard.maySign(), Disk: r.guard.signer.GetDiskState().String(),
 		DiskIsCopy: r.guard.signer.IsUnconfirmedCopy(), Forked: r.guard.isForked(),
 		LacksIntactThird: r.guard.signer.LacksIntactThird(), SigningHeight: r.guard.signer.GetRecord().Height,
-		Voters: voters, VotingStake: tip.roster.SumStake(voters), VotingClaimants: r.peers.listVoters(),
+		Resumption: r.guard.signer.GetResumption(r.clock.now),
+		Voters:     voters, VotingStake: tip.roster.SumStake(voters), VotingClaimants: r.peers.listVoters(),
 		RestartApprovers: r.current.listEntered(chain.RestartRound + 1),
 		Member:           tip.self != noValidator, ID: tip.self, NextProposer: round.proposerID,
 		SignedStake: tip.roster.SumStake(tip.proof.Certificate.Signers), TotalStake: tip.roster.TotalStake(),
@@ -286,7 +288,7 @@ func (r *Replica) updateGuard() {
 	r.current.renewApproval()
 	r.guard.sendProbe()
 	r.guard.repeatForkEvidence()
-	r.guard.announceVoting(r.current.round.position, r.store.getSnapshotOffer())
+	r.guard.announceVoting(r.current.round.position, r.store.snapshots.GetOffer())
 }
 
 // scrubSmallFiles repairs from memory the files that are otherwise read only at a start, and rarely written.

@@ -17,6 +17,9 @@ import (
 // restartProposalDelay runs from a quorum's entry into a restart round, and lets certificates and blocks spread.
 const restartProposalDelay = 2 * time.Second
 
+// restartJoinDelay lets the operators' approvals complete a restart, or further members complete an ordinary quorum.
+const restartJoinDelay = 5 * time.Second
+
 // A faulty validator can split those proposals, by revealing a quorum to some validators just before them. So from
 // firstLeaderRound on the members take turns as leader, and the others wait twice as long and propose the block of its prevote.
 const firstLeaderRound = chain.RestartRound + 3
@@ -27,13 +30,13 @@ var ErrUnconfirmedCopy = errors.New("the node directory is a copy that no peers 
 // ApproveRestart makes the validator leave the ordinary rounds, and vote for a restart at height or shortly after it.
 // Repeating it is safe. An error is a refusal and leaves the replica running, unless the disk has failed.
 func (r *Replica) ApproveRestart(now time.Time, height uint64) error {
-	return r.approveRestart(now, height, nil, false)
+	return r.approveRestart(now, height, nil)
 }
 
 // AttestAndApproveRestart is ApproveRestart with the operator's statement that the disk holds every vote of its key.
 // An unchecked disk then counts as intact.
 func (r *Replica) AttestAndApproveRestart(now time.Time, height uint64) error {
-	return r.approveRestart(now, height, r.guard.signer.AttestDisk, false)
+	return r.approveRestart(now, height, r.guard.signer.AttestDisk)
 }
 
 // ApproveRestartAfterFork is ApproveRestart with the operators' decision to continue the stored chain and abandon every
@@ -52,10 +55,10 @@ func (r *Replica) ApproveRestartAfterFork(now time.Time, height uint64) error {
 			return err
 		}
 	}
-	return r.approveRestart(now, height, func() { r.guard.abandonOtherChains(height) }, true)
+	return r.approveRestart(now, height, func() { r.guard.abandonOtherChains(height) })
 }
 
-func (r *Replica) approveRestart(now time.Time, height uint64, attest func(), isAfterFork bool) error {
+func (r *Replica) approveRestart(now time.Time, height uint64, attest func()) error {
 	r.setTime(now)
 	h := r.current
 	switch {
@@ -67,10 +70,6 @@ func (r *Replica) approveRestart(now time.Time, height uint64, attest func(), is
 		return fmt.Errorf("restart is complete: block %d is a restart block", h.roster.RestartHeight)
 	case height == 0 || height > h.height || h.height-height >= signer.ApprovalSpan:
 		return fmt.Errorf("restart is for height %d, but this validator's next height is %d", height, h.height)
-	case !isAfterFork && h.roster.Format < chain.CurrentFormat && r.guard.signer.LacksIntactThird() && !r.guard.signer.IsUnconfirmedCopy():
-		// An approval would also make the signing state unreadable for the release that can still finish its own restart.
-		return errors.New("the upgrade cannot complete, since over two-thirds of the stake is on lost disks or unconfirmed copies, or has signed " +
-			"an unfinished restart of 0.2.0; have the copies approve first, or finish that restart with 0.2.0")
 	case attest != nil:
 		attest()
 	case r.guard.signer.IsUnconfirmedCopy():
@@ -116,6 +115,35 @@ func (h *heightState) advanceRestart() {
 		}
 	}
 	h.sendVotes()
+}
+
+// joinRestart enters the restart rounds without an approval if the eligible validators are a quorum, and those left in
+// the ordinary rounds are none. The approvers cannot return to a lower round, so the chain would otherwise stay halted.
+// Such a quorum has trusted disks, and for it a restart round is a round like any other.
+func (h *heightState) joinRestart() {
+	if !h.isJoinNeeded() {
+		h.joinTimer = timer{}
+		return
+	}
+	if !h.joinTimer.isSet {
+		h.clock.setTimer(&h.joinTimer, restartJoinDelay)
+	}
+	if h.clock.hasExpired(&h.joinTimer) {
+		h.logger.Warn("joining the restart rounds, since approvals have left the ordinary rounds without a quorum", "height", h.height)
+		h.countSlowPath("restart joined")
+		h.guard.signer.JoinRestart()
+		h.emit(approvalsChanged)
+	}
+}
+
+func (h *heightState) isJoinNeeded() bool {
+	if h.diverted.Count() == 0 || h.certificates.decision != nil || !h.guard.isEligible() || h.guard.signer.IsRestartApproved() {
+		return false
+	}
+	voters := h.guard.listVoters()
+	eligible := voters.Union(h.peers.removeSuspects(h.diverted))
+	eligible.Set(h.self)
+	return !h.roster.IsQuorum(h.roster.SumStake(voters)) && h.roster.IsQuorum(h.roster.SumStake(eligible))
 }
 
 // renewApproval repeats a restart whose block has left too much stake stale. A stale approver that started after

@@ -31,6 +31,7 @@ type candidate struct {
 	rowCount  uint16
 	kind      ledger.Kind
 	orderID   ledger.OrderID
+	isCurrent bool
 }
 
 // Batch holds transactions whose signatures are verified. It is immutable and
@@ -39,7 +40,7 @@ type Batch struct {
 	// InvalidCount counts transactions dropped for a bad signature, an unknown
 	// account or a signer without the role.
 	InvalidCount int
-	// StaleCount counts transactions dropped for a used sequence number or office ID.
+	// StaleCount counts transactions dropped for a used sequence number or office ID, or for an earlier format.
 	StaleCount int
 
 	data       []byte
@@ -94,7 +95,7 @@ func (s *State) parseBatch(data []byte, parser *ledger.BodyParser, buffer []cand
 	batch := &Batch{data: data, state: s, candidates: buffer[:0]}
 	sections, err := parser.VisitBody(data, func(transaction ledger.Transaction, contents *ledger.UnsignedTransaction) {
 		item := candidate{transaction: transaction, sequence: contents.Sequence, account: contents.Account, kind: contents.Kind}
-		item.rowCount = uint16(len(contents.Outputs))
+		item.rowCount, item.isCurrent = uint16(len(contents.Outputs)), contents.IsCurrent()
 		if transaction.IsSingleOrder() {
 			item.orderID, item.recipient, item.amount = contents.Orders[0].ID, contents.Outputs[0].Recipient, contents.Outputs[0].Amount
 		}
@@ -133,7 +134,9 @@ func (s *State) dropUnusable(batch *Batch) signerKeys {
 	return signerKeys{s.keyPages, s.roleKeys}
 }
 
-func (s *State) isStale(item *candidate) bool { return item.getClass().isStale(s, item) }
+func (s *State) isStale(item *candidate) bool {
+	return !item.isCurrent && s.next.protocol.Format >= chain.Format5 || item.getClass().isStale(s, item)
+}
 
 func (s *State) verifyInParallel(candidates []candidate, keys signerKeys, valid []bool) {
 	parallel.RunRanges(len(valid), minParallelSignatures, func(start, end int) {

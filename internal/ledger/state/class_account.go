@@ -18,9 +18,6 @@ func (accountClass) isAdmissible(s *State, item *candidate) bool {
 }
 
 func (accountClass) isStale(s *State, item *candidate) bool {
-	if !item.transaction.IsCurrent() && s.next.protocol.Format >= chain.Format5 {
-		return true
-	}
 	return item.account < s.summary.AccountCount && !s.accounts[item.account].Sequences.IsOpen(item.sequence)
 }
 

@@ -36,11 +36,11 @@ func (officeClass) appendSignatures(items []curve.SignedMessage, keys signerKeys
 	return extended, true
 }
 
-func (c officeClass) resolveConflicts(s *State, items []*candidate) []*candidate {
+func (officeClass) resolveConflicts(s *State, items []*candidate) []*candidate {
 	if s.next.protocol.Format >= chain.Format4 && s.system.HasReplacedRoles(s.next.protocol) {
 		return nil // They were checked against the replaced keys, and wait for the next block.
 	}
-	items = slices.DeleteFunc(items, func(item *candidate) bool { return c.isStale(s, item) })
+	items = slices.DeleteFunc(items, func(item *candidate) bool { return s.isStale(item) })
 	slices.SortFunc(items, func(a, b *candidate) int {
 		return cmp.Or(cmp.Compare(a.kind, b.kind), bytes.Compare(a.id[:], b.id[:]), bytes.Compare(a.transaction, b.transaction))
 	})

@@ -18,7 +18,7 @@ func (f *fixture) signChecked(sequence uint64, check ledger.Check, knownCount ui
 }
 
 func TestOrderIDPaysOneRow(t *testing.T) {
-	f, tag, id := newFormatFixture(t, chain.Format4, 3, 100), ledger.OrderTag{1}, ledger.OrderID{1}
+	f, tag, id := newFormat4Fixture(t, 3, 100), ledger.OrderTag{1}, ledger.OrderID{1}
 	for sequence, step := range []struct {
 		part      ledger.Part
 		recipient uint32
@@ -61,7 +61,7 @@ func TestOrderIDConflictsWithAListThatPaidUnderItsTag(t *testing.T) {
 		{ledger.CheckListStart, 1000, ledger.OutcomeInsufficientFunds, ledger.OutcomeConfirmed},
 		{ledger.CheckRecipients, 5, ledger.OutcomeConfirmed, ledger.OutcomeConfirmed},
 	} {
-		f, row := newFormatFixture(t, chain.Format4, 4, 100), ledger.Output{Recipient: 3, Amount: 7}
+		f, row := newFormat4Fixture(t, 4, 100), ledger.Output{Recipient: 3, Amount: 7}
 		f.requireOutcomes(f.signChecked(0, test.check, 0, 1, buildRows(1, 1000, 2, test.amount)...), ledger.OutcomeInsufficientFunds, test.listOutcome)
 		f.reloadSnapshot()
 		f.requireOutcomes(f.signPart(0, 1, ledger.Part{Tag: ledger.OrderTag{1}, ID: ledger.OrderID{1}}, row), test.idOutcome)
@@ -72,7 +72,7 @@ func TestOrderIDConflictsWithAListThatPaidUnderItsTag(t *testing.T) {
 
 func TestCancellationOfAnOrderIDHasPrecedence(t *testing.T) {
 	for _, isForced := range []bool{false, true} {
-		f, row := newFormatFixture(t, chain.Format4, 2, 100), ledger.Output{Recipient: 1, Amount: 1}
+		f, row := newFormat4Fixture(t, 2, 100), ledger.Output{Recipient: 1, Amount: 1}
 		part := ledger.Part{ID: ledger.OrderID{1}, IsForced: isForced}
 		payment := f.signPart(0, 0, part, row)
 		part.IsCancelled = true
@@ -86,7 +86,7 @@ func TestCheckRefusesOnlyAfterAnUnknownConflictingRow(t *testing.T) {
 	const paid, refused = ledger.OutcomeConfirmed, ledger.OutcomeStaleCheck
 	// The steps cross a generation in the second run, and KnownCount wraps in the third.
 	for _, start := range []uint64{0, 188, 252} {
-		f := newFormatFixture(t, chain.Format4, 10, 1000)
+		f := newFormat4Fixture(t, 10, 1000)
 		for sequence := range start {
 			f.commitBlock(f.signPart(0, sequence, ledger.Part{Tag: ledger.OrderTag{0, 1, byte(sequence)}}, buildRows(1, 1)...))
 		}
@@ -134,7 +134,7 @@ func TestFormat3ExecutesNoOrderIDAndNoCheckOfRows(t *testing.T) {
 }
 
 func TestOrderFileChangesNoConflict(t *testing.T) {
-	f, random := newFormatFixture(t, chain.Format4, 20, 1_000_000), rand.New(rand.NewPCG(7, 8))
+	f, random := newFormat4Fixture(t, 20, 1_000_000), rand.New(rand.NewPCG(7, 8))
 	stored, seen := f.copyState(f.state, &testStorage{fs: vfs.NewMemory()}), map[ledger.Outcome]bool{}
 	for height := uint64(1); height <= 20; height++ {
 		var transactions []ledger.Transaction

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
@@ -70,6 +71,11 @@ func newFixture(t testingT, accountCount int, balance uint64) *fixture {
 	return newFormatFixture(t, chain.CurrentFormat, accountCount, balance)
 }
 
+// newFormat4Fixture also admits the earlier forms of office transactions, whose execution format 5 does not change.
+func newFormat4Fixture(t testingT, accountCount int, balance uint64) *fixture {
+	return newFormatFixture(t, chain.Format4, accountCount, balance)
+}
+
 func newFormatFixture(t testingT, format chain.Format, accountCount int, balance uint64) *fixture {
 	allocation := make(ledger.Allocation, accountCount)
 	parallel.RunRanges(accountCount, 1024, func(start, end int) {
@@ -102,6 +108,11 @@ func (f *fixture) signUnsigned(contents ledger.UnsignedTransaction, keys ...ed25
 			contents.Encoding = ledger.EncodingSalted
 		}
 	}
+	if f.state.next.protocol.Format >= chain.Format5 && !contents.IsCurrent() {
+		if addGuards(&contents, f.state.summary.Height); contents.Kind.GetClass() == ledger.ClassOffice && !contents.IsCurrent() {
+			f.t.Fatalf("setup: format 5 does not admit this %v at height %d", contents.Kind, f.state.summary.Height)
+		}
+	}
 	f.saltCount++
 	binary.BigEndian.PutUint64(contents.Salt[:], f.saltCount)
 	switch {
@@ -119,6 +130,20 @@ func (f *fixture) signUnsigned(contents ledger.UnsignedTransaction, keys ...ed25
 	}
 	requireNoError(f.t, err)
 	return transaction
+}
+
+// addGuards gives an office transaction the fields that format 5 requires.
+func addGuards(contents *ledger.UnsignedTransaction, knownHeight uint64) {
+	switch contents.Kind {
+	case ledger.KindFreeze, ledger.KindUnfreeze:
+		contents.BindsSigner = true
+	case ledger.KindIssue, ledger.KindRedeem, ledger.KindClosePayout, ledger.KindReplaceKey:
+		contents.ExpirySlot = cmp.Or(contents.ExpirySlot, distantSlot)
+	case ledger.KindReversePayout, ledger.KindChangeRoles, ledger.KindFundPayout:
+	default:
+		return
+	}
+	contents.KnownHeight = cmp.Or(contents.KnownHeight, knownHeight)
 }
 
 // signNext signs contents with the next sequence number of its account.

@@ -53,7 +53,7 @@ func (f *fixture) reloadSnapshot() {
 
 // setParent sets the slot of the last block, and the protocol of the next.
 func (f *fixture) setParent(slot uint64, protocol chain.Protocol) {
-	protocol.Format, protocol.Parameters = cmp.Or(protocol.Format, chain.CurrentFormat), new(chain.GetDefaultParameters(""))
+	protocol.Format, protocol.Parameters = cmp.Or(protocol.Format, max(f.genesis.Format, chain.Format4)), new(chain.GetDefaultParameters(""))
 	f.state.SetParent(chain.Header{Slot: slot}, &chain.Roster{Protocol: protocol})
 }
 

@@ -26,7 +26,7 @@ func (f *fixture) countRecords(account uint32) (counts [2]int) {
 }
 
 func TestRepeatedPartGetsEachRowsEarlierResult(t *testing.T) {
-	f, part := newFormatFixture(t, chain.Format4, 3, 100), ledger.Part{Tag: ledger.OrderTag{1}}
+	f, part := newFormat4Fixture(t, 3, 100), ledger.Part{Tag: ledger.OrderTag{1}}
 	var rows []ledger.Output
 	var first, repeated []ledger.Outcome
 	for index := range 17 {
@@ -46,7 +46,7 @@ func TestRepeatedPartGetsEachRowsEarlierResult(t *testing.T) {
 }
 
 func TestCancelledPartIsNeverPaidAndHasPrecedenceInItsBlock(t *testing.T) {
-	f, row := newFormatFixture(t, chain.Format4, 2, 100), ledger.Output{Recipient: 1, Amount: 5}
+	f, row := newFormat4Fixture(t, 2, 100), ledger.Output{Recipient: 1, Amount: 5}
 	f.commitBlock(f.signPart(0, 0, ledger.Part{}, row), f.signPart(0, 0, ledger.Part{IsCancelled: true}, row))
 	f.requireOutcomes(f.signUnsigned(ledger.UnsignedTransaction{
 		Kind: ledger.KindPayment, Sequence: 1, Outputs: []ledger.Output{row, row, row},
@@ -63,7 +63,7 @@ func TestFormat2ExecutesNoTransactionWithParts(t *testing.T) {
 
 // Each repeat executes as late as its sequence number allows, for every alignment with the generations.
 func TestPartIsRecognisedAcrossOrderSpanAndMemoryIsBounded(t *testing.T) {
-	f, row := newFormatFixture(t, chain.Format4, ledger.OrderGeneration+1, 1000), ledger.Output{Recipient: ledger.OrderGeneration, Amount: 1}
+	f, row := newFormat4Fixture(t, ledger.OrderGeneration+1, 1000), ledger.Output{Recipient: ledger.OrderGeneration, Amount: 1}
 	commitForEachAccount := func(distance uint64, tag byte, expected ledger.Outcome) {
 		var transactions []ledger.Transaction
 		for account := range uint32(ledger.OrderGeneration) {
@@ -89,7 +89,7 @@ func TestPartIsRecognisedAcrossOrderSpanAndMemoryIsBounded(t *testing.T) {
 
 func TestOrderRecordsSurviveSectionsSnapshotsAndAbandonedExecutions(t *testing.T) {
 	const accountCount = 150
-	f, random := newFormatFixture(t, chain.Format4, accountCount, 1000), rand.New(rand.NewPCG(1, 1))
+	f, random := newFormat4Fixture(t, accountCount, 1000), rand.New(rand.NewPCG(1, 1))
 	drawBlock := func() (transactions []ledger.Transaction) {
 		for range 60 {
 			account, part := random.Uint32N(8)*20, ledger.Part{Tag: ledger.OrderTag{byte(random.IntN(40))}, IsCancelled: random.IntN(9) == 0}
@@ -123,7 +123,7 @@ func TestOrderRecordsSurviveSectionsSnapshotsAndAbandonedExecutions(t *testing.T
 }
 
 func TestReceivedChainListsReversalsAndMarksPayoutRows(t *testing.T) {
-	f, row := newFormatFixture(t, chain.Format4, 2, 100), ledger.Output{Recipient: 1, Amount: 5}
+	f, row := newFormat4Fixture(t, 2, 100), ledger.Output{Recipient: 1, Amount: 5}
 	f.commitBlock(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindApprovePayout, Payers: []uint32{0}, Outputs: []ledger.Output{row}}))
 	f.commitBlock(f.signNext(ledger.UnsignedTransaction{Kind: ledger.KindPayout, Outputs: []ledger.Output{row}}))
 	f.commitBlock(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindReversePayout, ExpirySlot: 9, Account: 1, Outputs: []ledger.Output{{Amount: 5}}}))
@@ -135,7 +135,7 @@ func TestReceivedChainListsReversalsAndMarksPayoutRows(t *testing.T) {
 
 // A copy that showed the row as rejected would have its user pay it in cash.
 func TestRepeatedRowThatAnotherPayerPaidIsNotCalledRejected(t *testing.T) {
-	f, rows := newFormatFixture(t, chain.Format4, 5, 100), buildRows(2, 5, 3, 5, 4, 5)
+	f, rows := newFormat4Fixture(t, 5, 100), buildRows(2, 5, 3, 5, 4, 5)
 	f.requireApproval(approval{name: "week", payers: []uint32{0, 1}, rows: rows[:2]}, ledger.OutcomeConfirmed)
 	f.requireOutcomes(f.signRelease("week", 1, 2, 5), ledger.OutcomeConfirmed)
 	signList := func(sequence uint64) ledger.Transaction {

@@ -92,7 +92,7 @@ func TestSupersededListOfAnOldPayoutPaysNoRow(t *testing.T) {
 	const confirmed, rejected = ledger.OutcomeConfirmed, ledger.OutcomeNeedsPayout
 	f := newFormatFixture(t, chain.Format2, 4, 100)
 	f.commitBlock(f.signOldApproval(ledger.KindRevisePayout, "week", buildRows(1, 5, 2, 6)))
-	f.setParent(1000, chain.Protocol{})
+	f.setParent(1000, chain.Protocol{Format: chain.Format5})
 	f.requireOutcomes(f.signRelease("week", 0, 1, 5, 2, 6), confirmed, confirmed)
 	superseded := buildRows(1, 5, 2, 60, 3, 1)
 	f.requireOutcomes(f.signPayment(0, superseded...), rejected, rejected, confirmed)
