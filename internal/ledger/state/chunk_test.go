@@ -69,9 +69,9 @@ func TestAlteredChunkNeverExecutesOtherTransactions(t *testing.T) {
 
 // Each issue with a RepeatSlot scans the block's earlier ones, so only approvers may choose how many are executed.
 func TestUnsignedOfficeTransactionIsRefusedBeforeItsExecution(t *testing.T) {
-	f := newFixture(t, 4, 100)
+	f := newOfficeFixture(t, 4, 100)
 	issue := ledger.UnsignedTransaction{
-		Kind: ledger.KindIssue, ExpirySlot: 100, RepeatSlot: 1, Outputs: []ledger.Output{{Amount: 1}},
+		Kind: ledger.KindRedeem, ExpirySlot: 100, RepeatSlot: 1, Outputs: []ledger.Output{{Amount: 1}},
 	}
 	_, err := f.state.ParseChunk(f.signUnsigned(issue))
 	requireNoError(t, err)
@@ -91,7 +91,7 @@ func TestChunksMustBeInBlockOrder(t *testing.T) {
 }
 
 func TestBuilderOmitsPaymentsOfAReplacedKey(t *testing.T) {
-	f, row := newFixture(t, 4, 100), ledger.Output{Recipient: 1, Amount: 2}
+	f, row := newOfficeFixture(t, 4, 100), ledger.Output{Recipient: 1, Amount: 2}
 	replacement := f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindReplaceKey, Account: 2, Keys: [][32]byte{derivePublicKey(2), derivePublicKey(9)}})
 	execution, err := f.state.ExecuteChunks(1, f.buildChunks([]ledger.Transaction{replacement}, []ledger.Transaction{f.signPayment(2, row), f.signPayment(3, row)}))
 	if err != nil || execution.TransactionCount != 2 {
@@ -124,7 +124,7 @@ func FuzzCheckChunk(f *testing.F) {
 }
 
 func TestProposerAdmitsOnlyChunksThatExecuteInTheirRange(t *testing.T) {
-	f, row := newFixture(t, 6, 100), ledger.Output{Recipient: 1, Amount: 2}
+	f, row := newOfficeFixture(t, 6, 100), ledger.Output{Recipient: 1, Amount: 2}
 	first, second := f.signPayment(2, row), f.signPayment(3, row)
 	replacement := f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindReplaceKey, Account: 4, Keys: [][32]byte{derivePublicKey(4), derivePublicKey(9)}})
 	proposer := f.state.NewBodyBuilder(1, 0)

@@ -61,7 +61,7 @@ func TestApprovalMustCoverEveryPayoutWithAnEqualRow(t *testing.T) {
 	} {
 		for _, isOffline := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, " ", isOffline), func(t *testing.T) {
-				f := newFixture(t, 9, 1000)
+				f := newFormat4Fixture(t, 9, 1000)
 				f.requireSteps(isOffline, approvalStep{"week", "", week, true})
 				f.requireSteps(isOffline, steps...)
 			})
@@ -71,7 +71,7 @@ func TestApprovalMustCoverEveryPayoutWithAnEqualRow(t *testing.T) {
 
 func TestCorrectionGivesNoLaterApprovalACover(t *testing.T) {
 	for _, isOffline := range []bool{false, true} {
-		f, week := newFixture(t, 9, 1000), buildRows(1, 5, 2, 5, 3, 5, 4, 5)
+		f, week := newFormat4Fixture(t, 9, 1000), buildRows(1, 5, 2, 5, 3, 5, 4, 5)
 		f.requireSteps(isOffline,
 			approvalStep{"week", "", week, true}, approvalStep{"south", "", buildRows(5, 5), true}, approvalStep{"south", "week", week, true},
 			approvalStep{"next", "week", week, false}, approvalStep{"next", "south", week, false}, approvalStep{"next", "south,week", week, !isOffline})
@@ -155,7 +155,7 @@ func TestRejectedApprovalDoesNotMakeAFormat2PayoutEarlier(t *testing.T) {
 }
 
 func TestOfflineWeekIsApprovedAfterACorrectionOfTheWeekBeforeLast(t *testing.T) {
-	f, week := newFixture(t, 4, 1000), buildRows(1, 5, 2, 5)
+	f, week := newFormat4Fixture(t, 4, 1000), buildRows(1, 5, 2, 5)
 	f.requireSteps(true,
 		approvalStep{"first", "", week, true}, approvalStep{"second", "first", week, true},
 		approvalStep{"first", "second", buildRows(1, 7, 2, 5, 3, 7), true},
@@ -208,7 +208,7 @@ func TestEveryPaidRowIsRecognisedAfter256Closures(t *testing.T) {
 }
 
 func TestOfflineApprovalCoversNoRowThatItsNamedPayoutGainedLater(t *testing.T) {
-	f, rows := newFixture(t, 3, 100), buildRows(1, 5, 2, 5)
+	f, rows := newFormat4Fixture(t, 3, 100), buildRows(1, 5, 2, 5)
 	f.requireSteps(false, approvalStep{"week", "", rows[:1], true})
 	delayed := f.signApproval(approval{name: "next", repeats: "week", payers: []uint32{0}, rows: rows, isOffline: true})
 	f.requireSteps(false, approvalStep{"week", "", rows, true})

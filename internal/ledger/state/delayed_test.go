@@ -58,7 +58,7 @@ func TestDelayedProposalDoesNotRestoreARevokedRole(t *testing.T) {
 
 func TestSignaturesOfARevokedApproverStayVoid(t *testing.T) {
 	for _, revoker := range []string{"nobody", "approvers", "stake"} {
-		f := newFixture(t, 1, 0)
+		f := newOfficeFixture(t, 1, 0)
 		grant := ledger.RoleChange{Role: ledger.RoleApprover, Key: derivePublicKey(-9)}
 		f.commitBlock(f.signRoleChanges(grant))
 		issue := ledger.UnsignedTransaction{Kind: ledger.KindIssue, Outputs: buildRows(0, 5)}
@@ -222,7 +222,7 @@ func TestCorrectionFromBeforeTheUpgradeCannotChangeTheSource(t *testing.T) {
 }
 
 func TestRevokedPayerGetsNoRefundUntilItsAccountIsFrozen(t *testing.T) {
-	f, payer := newFixture(t, 5, 100), ledger.RoleChange{Role: ledger.RolePayer, Key: derivePublicKey(0)}
+	f, payer := newOfficeFixture(t, 5, 100), ledger.RoleChange{Role: ledger.RolePayer, Key: derivePublicKey(0)}
 	week := approval{name: "week", payers: []uint32{1}, rows: buildRows(2, 5, 3, 5, 4, 5), isOffline: true}
 	f.requireOutcomes(f.signRoleChanges(payer), ledger.OutcomeConfirmed)
 	f.requireApproval(week, ledger.OutcomeConfirmed)
@@ -241,7 +241,7 @@ func TestRevokedPayerGetsNoRefundUntilItsAccountIsFrozen(t *testing.T) {
 
 // This is a documented limit: registrars and approvers sign the same freezes and unfreezes.
 func TestUnfreezeOfAPromotedRegistrarLiftsOnlyAFreezeThatItKnew(t *testing.T) {
-	f, key := newFixture(t, 2, 0), chain.Key(ledger.GetPublicKey(registrarKey))
+	f, key := newOfficeFixture(t, 2, 0), chain.Key(ledger.GetPublicKey(registrarKey))
 	f.commitBlock(f.signFreeze(ledger.KindFreeze, 0, registrarKey), f.signFreeze(ledger.KindFreeze, 1, registrarKey))
 	first, second := f.signFreeze(ledger.KindUnfreeze, 0, registrarKey), f.signFreeze(ledger.KindUnfreeze, 1, registrarKey)
 	f.commitBlock(f.signRoleChanges(

@@ -72,7 +72,7 @@ func TestCancelPrecedesPaymentInOneBlock(t *testing.T) {
 }
 
 func TestCheckDropsUnauthorizedTransactions(t *testing.T) {
-	f := newFixture(t, 2, 100)
+	f := newOfficeFixture(t, 2, 100)
 	payment := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Outputs: []ledger.Output{{Recipient: 1, Amount: 5}}}
 	issue := ledger.UnsignedTransaction{Kind: ledger.KindIssue, Outputs: []ledger.Output{{Recipient: 1, Amount: 5}}}
 	otherChain, err := payment.Sign(chain.Hash{1}, deriveKey(0))
@@ -138,7 +138,7 @@ func TestFullBlockLeavesNoSequenceGap(t *testing.T) {
 }
 
 func TestCommitDoesNotOverwriteKeysThatCheckMayRead(t *testing.T) {
-	f := newFixture(t, 2, 100)
+	f := newOfficeFixture(t, 2, 100)
 	pages := f.state.dropUnusable(new(Batch)).pages
 	f.requireOutcomes(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindReplaceKey, Keys: [][32]byte{derivePublicKey(0), derivePublicKey(9)}}), ledger.OutcomeConfirmed)
 	if pages[0][0].Bytes() != derivePublicKey(0) {
@@ -147,7 +147,7 @@ func TestCommitDoesNotOverwriteKeysThatCheckMayRead(t *testing.T) {
 }
 
 func TestFullBlockAdmitsFreezeAndPaymentsBesideBulkOffice(t *testing.T) {
-	f := newFixture(t, 3, 100)
+	f := newOfficeFixture(t, 3, 100)
 	transactions := []ledger.Transaction{f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindFreeze, Account: 2}), f.signPayment(0, ledger.Output{Recipient: 1, Amount: 1})}
 	for range 20 {
 		transactions = append(transactions, f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindIssue, Outputs: []ledger.Output{{Recipient: 1, Amount: 1}}}))
@@ -223,7 +223,7 @@ func TestIssueAndRedeemKeepSupplyWithinLimit(t *testing.T) {
 }
 
 func TestFreezeAppliesInItsOwnBlock(t *testing.T) {
-	f := newFixture(t, 2, 100)
+	f := newOfficeFixture(t, 2, 100)
 	freeze := f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindFreeze, Account: 0})
 	executed := f.commitBlock(f.signPayment(0, ledger.Output{Recipient: 1, Amount: 1}), f.signPayment(1, ledger.Output{Recipient: 0, Amount: 1}), freeze)
 	if executed[1].Outcomes[0] != ledger.OutcomeSenderFrozen || executed[2].Outcomes[0] != ledger.OutcomeRecipientFrozen {
@@ -235,7 +235,7 @@ func TestFreezeAppliesInItsOwnBlock(t *testing.T) {
 }
 
 func TestKeyReplacementInvalidatesPendingTransactions(t *testing.T) {
-	f := newFixture(t, 2, 100)
+	f := newOfficeFixture(t, 2, 100)
 	oldKey, newKey := deriveKey(0), deriveKey(9)
 	signPayment := func(key ed25519.PrivateKey, amount uint64) *Batch {
 		return f.checkTransactions(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindPayment, Outputs: []ledger.Output{{Recipient: 1, Amount: amount}}}, key))
@@ -263,7 +263,7 @@ func TestKeyReplacementInvalidatesPendingTransactions(t *testing.T) {
 }
 
 func TestPayoutPaysEachApprovedRowOnce(t *testing.T) {
-	f := newFixture(t, 6, 100)
+	f := newFormat4Fixture(t, 6, 100)
 	id := ledger.DerivePayoutID("week 1")
 	signPayout := func(payer uint32, outputs ...ledger.Output) ledger.Transaction {
 		return f.signNext(ledger.UnsignedTransaction{Kind: ledger.KindPayout, Account: payer, Payout: id, Outputs: outputs})

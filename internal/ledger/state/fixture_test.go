@@ -71,6 +71,13 @@ func newFixture(t testingT, accountCount int, balance uint64) *fixture {
 	return newFormatFixture(t, chain.CurrentFormat, accountCount, balance)
 }
 
+// newOfficeFixture has one empty block, since most office transactions must name a block that their signers know.
+func newOfficeFixture(t testingT, accountCount int, balance uint64) *fixture {
+	f := newFixture(t, accountCount, balance)
+	f.commitBlock()
+	return f
+}
+
 // newFormat4Fixture also admits the earlier forms of office transactions, whose execution format 5 does not change.
 func newFormat4Fixture(t testingT, accountCount int, balance uint64) *fixture {
 	return newFormatFixture(t, chain.Format4, accountCount, balance)

@@ -14,7 +14,17 @@ import (
 )
 
 // newSampleChain commits every transaction kind.
-func newSampleChain(t testingT) *fixture { return commitSampleBlocks(newFixture(t, 3, 100)) }
+func newSampleChain(t testingT) *fixture {
+	return commitFormat5Block(commitSampleBlocks(newFormat4Fixture(t, 3, 100)))
+}
+
+// commitFormat5Block upgrades the chain, and commits a list and a single payment.
+func commitFormat5Block(f *fixture) *fixture {
+	f.setParent(0, chain.Protocol{Format: chain.Format5, FormatHeight: uint64(len(f.blocks) + 1)})
+	list := newList(1, 1, 1, 1, 2).withAfter(1).withSince(100)
+	f.commitBlock(f.signNext(ledger.UnsignedTransaction(list)), f.signSingle(0, ledger.Output{Recipient: 1, Amount: 1}))
+	return f
+}
 
 func commitSampleBlocks(f *fixture) *fixture {
 	f.commitBlock(
@@ -33,9 +43,6 @@ func commitSampleBlocks(f *fixture) *fixture {
 		// Only formats 3 and 4 execute these. They leave an order record in each generation.
 		f.signPart(2, 0, ledger.Part{}, ledger.Output{Recipient: 1, Amount: 1}),
 		f.signPart(2, ledger.OrderGeneration, ledger.Part{Tag: ledger.OrderTag{1}}, ledger.Output{Recipient: 1, Amount: 1}))
-	if f.genesis.Format >= chain.Format5 {
-		f.commitBlock(f.signSingle(2, ledger.Output{Recipient: 1, Amount: 1}), f.signNext(ledger.UnsignedTransaction(newList(1, 1, 1, 1, 2).withAfter(1).withSince(1))))
-	}
 	return f
 }
 
@@ -110,7 +117,7 @@ func TestCorruptOrForeignFilesAreRefused(t *testing.T) {
 			t.Fatalf("offset %d: errors are %v and %v, expected two", index, modifiedErr, truncatedErr)
 		}
 	}
-	other := newFixture(t, 2, 100)
+	other := newFormat4Fixture(t, 2, 100)
 	if _, err := DecodeSnapshot(other.genesis, snapshot); err == nil {
 		t.Error("snapshot of another chain was accepted")
 	}
@@ -151,6 +158,9 @@ func FuzzTransactions(f *testing.F) {
 		// ReplayStored skips signatures, so mutated contents reach execution.
 		state, err := NewState(sample.genesis, sample.allocation)
 		requireNoError(t, err)
+		if ledger.Transaction(data).IsCurrent() {
+			state.next.protocol = &chain.Protocol{Format: chain.Format5, Parameters: &sample.genesis.Parameters}
+		}
 		if execution, err := state.ReplayStored(1, data); err == nil {
 			state.Commit(execution)
 			_, err = ledger.DecodeBlock(execution.Body, execution.Results)

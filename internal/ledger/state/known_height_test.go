@@ -29,7 +29,7 @@ func buildIssue(amount, expirySlot uint64) ledger.UnsignedTransaction {
 }
 
 func TestOneOfTwoOpenIssuesExecutesWhateverTheSlots(t *testing.T) {
-	f, issue := newFixture(t, 1, 0), buildIssue(30, distantSlot)
+	f, issue := newFormat4Fixture(t, 1, 0), buildIssue(30, distantSlot)
 	f.commitInSlots(1000)
 	fromFastClock := issue
 	fromFastClock.RepeatSlot = 5000
@@ -105,7 +105,7 @@ func TestOpenIssueOfFormat3KeepsItsResultAcrossTheUpgrade(t *testing.T) {
 }
 
 func TestOnlyAnApproverSupersedesAnApproversFreeze(t *testing.T) {
-	f := newFixture(t, 1, 0)
+	f := newOfficeFixture(t, 1, 0)
 	first, second := f.signFreeze(ledger.KindFreeze, 0, approverKeys[0]), f.signFreeze(ledger.KindFreeze, 0, approverKeys[0])
 	byRegistrar := f.signFreeze(ledger.KindFreeze, 0, registrarKey)
 	f.requireOutcomes(f.signFreeze(ledger.KindUnfreeze, 0, registrarKey), ledger.OutcomeConfirmed)
@@ -211,7 +211,7 @@ func TestRowIsAlreadyPaidOnlyAtItsOwnAmount(t *testing.T) {
 }
 
 func TestRevokedPayerPaysNoRow(t *testing.T) {
-	f, payer := newFixture(t, 4, 100), ledger.RoleChange{Role: ledger.RolePayer, Key: derivePublicKey(0)}
+	f, payer := newOfficeFixture(t, 4, 100), ledger.RoleChange{Role: ledger.RolePayer, Key: derivePublicKey(0)}
 	f.requireOutcomes(f.signRoleChanges(payer), ledger.OutcomeConfirmed)
 	f.requireApproval(approval{name: "week", payers: []uint32{0, 1}, rows: buildRows(2, 5, 3, 5)}, ledger.OutcomeConfirmed)
 	f.requireOutcomes(f.signRelease("week", 0, 2, 5), ledger.OutcomeConfirmed)
@@ -237,7 +237,7 @@ func TestApproversThatTheStakeHasReplacedIssueNothing(t *testing.T) {
 }
 
 func TestPoolTakesTheCopyThatReplacesARevokedSignature(t *testing.T) {
-	f, pool := newFixture(t, 1, 0), new(Pool)
+	f, pool := newOfficeFixture(t, 1, 0), new(Pool)
 	issue := f.signUnsigned(buildIssue(5, distantSlot))
 	pool.Add(f.checkTransactions(issue))
 	f.requireOutcomes(f.signRoleChanges(

@@ -58,7 +58,7 @@ func (f *fixture) setParent(slot uint64, protocol chain.Protocol) {
 }
 
 func TestRevisionReplacesUnpaidRowsAndPayersAtomically(t *testing.T) {
-	f := newFixture(t, 6, 1000)
+	f := newFormat4Fixture(t, 6, 1000)
 	first, transactions := f.signRevision(chain.Hash{}, []uint32{0, 1}, buildRows(2, 10, 3, 90, 4, 40))
 	f.commitBlock(transactions...)
 	f.requireOutcomes(f.signPayoutRows(0, 2, 10), ledger.OutcomeConfirmed)
@@ -89,7 +89,7 @@ func TestRevisionReplacesUnpaidRowsAndPayersAtomically(t *testing.T) {
 }
 
 func TestApprovedRowCannotBePaidWithoutItsPayout(t *testing.T) {
-	f := newFixture(t, 5, 100)
+	f := newFormat4Fixture(t, 5, 100)
 	_, transactions := f.signRevision(chain.Hash{}, []uint32{0}, buildRows(2, 10, 3, 20))
 	executed := f.commitBlock(append(transactions, f.signPayment(0, buildRows(2, 10)...))...)
 	if outcome := executed[2].Outcomes[0]; outcome != ledger.OutcomeNeedsPayout {
@@ -113,7 +113,7 @@ func TestApprovedRowCannotBePaidWithoutItsPayout(t *testing.T) {
 }
 
 func TestRemovedPayerCannotPayARowWithoutItsPayout(t *testing.T) {
-	f := newFixture(t, 4, 100)
+	f := newFormat4Fixture(t, 4, 100)
 	var base chain.Hash
 	for _, payers := range [][]uint32{{0, 1}, {0}, {0, 1}, {2}, {0}} {
 		digest, transactions := f.signRevision(base, payers, buildRows(3, 10))
@@ -138,7 +138,7 @@ func TestPayoutClosedInFormat1CannotBePaidAgainAsAList(t *testing.T) {
 }
 
 func TestReversalTakesBackOnePaidRowOnce(t *testing.T) {
-	f := newFixture(t, 4, 100)
+	f := newFormat4Fixture(t, 4, 100)
 	digest, transactions := f.signRevision(chain.Hash{}, []uint32{0}, buildRows(1, 90, 2, 5))
 	f.commitBlock(transactions...)
 	signReversal := func(recipient uint32, amount uint64) ledger.Transaction {
@@ -167,7 +167,7 @@ func TestReversalTakesBackOnePaidRowOnce(t *testing.T) {
 }
 
 func TestRetiredKeyNeverGetsAnAccount(t *testing.T) {
-	f := newFixture(t, 2, 0)
+	f := newOfficeFixture(t, 2, 0)
 	signReplacement := func(account uint32, current, next int) ledger.Transaction {
 		return f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindReplaceKey, Account: account, Keys: [][32]byte{derivePublicKey(current), derivePublicKey(next)}})
 	}
@@ -197,7 +197,7 @@ func (f *fixture) signFreeze(kind ledger.Kind, account uint32, key ed25519.Priva
 }
 
 func TestUnfreezeLiftsOnlyAFreezeThatItsSignerKnew(t *testing.T) {
-	f := newFixture(t, 2, 0)
+	f := newFormat4Fixture(t, 2, 0)
 	signUnfreeze := func() ledger.Transaction { return f.signFreeze(ledger.KindUnfreeze, 0, approverKeys[0]) }
 	f.commitBlock(f.signFreeze(ledger.KindFreeze, 0, registrarKey))
 	control, beforeReload, afterReload := signUnfreeze(), signUnfreeze(), signUnfreeze()
@@ -219,7 +219,7 @@ func TestUnfreezeLiftsOnlyAFreezeThatItsSignerKnew(t *testing.T) {
 }
 
 func TestRegistrarCannotOverrideAnApproverOrFreezeTheOffice(t *testing.T) {
-	f := newFixture(t, 2, 0)
+	f := newOfficeFixture(t, 2, 0)
 	f.requireOutcomes(f.signRoleChanges(ledger.RoleChange{Role: ledger.RolePayer, Key: derivePublicKey(1)}), ledger.OutcomeConfirmed)
 	f.requireOutcomes(f.signFreeze(ledger.KindFreeze, 1, registrarKey), ledger.OutcomeApproverNeeded)
 	for _, step := range []struct {
@@ -241,7 +241,7 @@ func TestRegistrarCannotOverrideAnApproverOrFreezeTheOffice(t *testing.T) {
 
 // The validator that receives an approver's freeze passes its unsigned bytes to a registrar, which signs them too.
 func TestRegistrarCannotTakeTheIDOfAnApproversFreeze(t *testing.T) {
-	f := newFixture(t, 2, 100)
+	f := newFormat4Fixture(t, 2, 100)
 	byApprover := f.signFreeze(ledger.KindFreeze, 0, approverKeys[0])
 	contents, err := byApprover.Decode()
 	requireNoError(t, err)
@@ -264,7 +264,7 @@ func TestRegistrarCannotTakeTheIDOfAnApproversFreeze(t *testing.T) {
 }
 
 func TestRoleChangesApplyFromTheNextBlock(t *testing.T) {
-	f := newFixture(t, 1, 0)
+	f := newOfficeFixture(t, 1, 0)
 	revoke := func(role ledger.RoleSet, key ed25519.PrivateKey) ledger.RoleChange {
 		return ledger.RoleChange{Role: role, Key: ledger.GetPublicKey(key), Revoke: true}
 	}
@@ -287,7 +287,7 @@ func TestRoleChangesApplyFromTheNextBlock(t *testing.T) {
 }
 
 func TestRolesSetByStakeAreAdoptedOnce(t *testing.T) {
-	f := newFixture(t, 1, 0)
+	f := newOfficeFixture(t, 1, 0)
 	roles := &chain.Roles{Approvers: []chain.Key{derivePublicKey(8), derivePublicKey(9)}}
 	f.setParent(1, chain.Protocol{Roles: roles, RolesEpoch: 1})
 	f.commitBlock(f.signRoleChanges(ledger.RoleChange{Role: ledger.RoleApprover, Key: derivePublicKey(7)}))

@@ -32,7 +32,7 @@ func (f *fixture) signApproval(a approval) (transactions []ledger.Transaction) {
 		Name: a.name, Digest: system.ComputeApprovalDigest(a.payers, a.rows),
 		TransactionCount: uint16(len(a.rows)),
 	}
-	for name := range strings.SplitSeq(a.repeats, ",") {
+	for name := range strings.FieldsFuncSeq(a.repeats, func(character rune) bool { return character == ',' }) {
 		revision.Repeats = append(revision.Repeats, ledger.DerivePayoutID(name))
 	}
 	if current := f.getPayout(a.name); current.IsApproved() {
@@ -238,7 +238,7 @@ func TestOpenPayoutSurvivesTheUpgradeAndPaysNoRowTwice(t *testing.T) {
 func TestPayoutsConserveMoney(t *testing.T) {
 	const accountCount, openingBalance = 5, 20
 	rapid.Check(t, func(t *rapid.T) {
-		f, names := newFixture(t, accountCount, openingBalance), []string{"a", "b"}
+		f, names := newFormat4Fixture(t, accountCount, openingBalance), []string{"a", "b"}
 		drawAccount := func() uint32 { return rapid.Uint32Range(0, accountCount-1).Draw(t, "account") }
 		drawAmount := func() uint64 { return rapid.SampledFrom([]uint64{3, 9}).Draw(t, "amount") }
 		var pending []ledger.Transaction

@@ -37,7 +37,7 @@ func TestPoolSharesItsLimitsBetweenAccounts(t *testing.T) {
 }
 
 func TestPoolOffersAFreezeBeforeABulkEnrolment(t *testing.T) {
-	f, enrolment := newFixture(t, 2, 100), ledger.UnsignedTransaction{Kind: ledger.KindEnrol}
+	f, enrolment := newOfficeFixture(t, 2, 100), ledger.UnsignedTransaction{Kind: ledger.KindEnrol}
 	for index := range 10 {
 		enrolment.Keys = append(enrolment.Keys, derivePublicKey(10+index))
 	}

@@ -29,7 +29,20 @@ func drawTransaction(t *rapid.T, f *fixture) ledger.Transaction {
 	contents.Keys = [][32]byte{account.Key, derivePublicKey(rapid.IntRange(0, 2*propertyAccountLimit).Draw(t, "key"))}
 	contents.Sequence = max(account.Sequences.End, 2) - 2 + rapid.Uint64Range(0, 4).Draw(t, "sequenceOffset")
 	if contents.Kind.GetClass() == ledger.ClassOffice {
+		// TestPayoutsConserveMoney draws the approvals of format 5. Its first block can name no earlier one.
+		if f.genesis.Format >= chain.Format5 && (contents.Kind == ledger.KindApprovePayout || f.state.summary.Height == 0) {
+			contents.Kind = ledger.KindIssue
+		}
 		return f.signUnsigned(contents)
+	}
+	if contents.Kind != ledger.KindCancel && f.genesis.Format == chain.Format4 && rapid.Bool().Draw(t, "hasParts") {
+		contents.Parts = []ledger.Part{{RowCount: len(contents.Outputs), IsCancelled: rapid.IntRange(0, 4).Draw(t, "cancel") == 0}}
+		if contents.Kind == ledger.KindPayment {
+			contents.Check, contents.KnownCount = ledger.Check(rapid.IntRange(0, 3).Draw(t, "check")), uint8(contents.Sequence)
+		}
+		if contents.Kind == ledger.KindPayment && len(contents.Outputs) == 1 {
+			contents.Parts[0].ID[0] = byte(rapid.IntRange(0, 3).Draw(t, "orderID"))
+		}
 	}
 	if contents.Kind != ledger.KindCancel && f.genesis.Format >= chain.Format5 && rapid.Bool().Draw(t, "hasOrder") {
 		part := ledger.OrderPart{
@@ -101,6 +114,8 @@ func (m *model) applyTransaction(t *rapid.T, height uint64, executed ledger.Exec
 		}
 		if len(executed.Orders) > 0 && !executed.Orders[0].IsList && executed.Kind == ledger.KindPayment {
 			entry.OrderID = executed.Orders[0].ID
+		} else if len(executed.Parts) > 0 {
+			entry.OrderID = executed.Parts[0].ID
 		}
 		m.addReceived(output.Recipient, entry)
 	}
@@ -183,7 +198,7 @@ func requireValidChunks(t *rapid.T, f *fixture, transactions []ledger.Transactio
 // at-most-once execution and paged history over all transaction kinds.
 func TestRandomChains(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		f := newFixture(t, 3, 100)
+		f := newFormatFixture(t, rapid.SampledFrom([]chain.Format{chain.Format4, chain.Format5}).Draw(t, "format"), 3, 100)
 		expected := model{map[uint32]uint64{0: 100, 1: 100, 2: 100}, map[uint32][]ledger.ExecutedTransaction{}, map[uint32][]ledger.ReceivedEntry{}, map[any]bool{}}
 		oldBatch := f.checkTransactions()
 		for range rapid.IntRange(1, 12).Draw(t, "blockCount") {

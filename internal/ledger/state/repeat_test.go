@@ -27,7 +27,7 @@ func (f *fixture) signOldApproval(kind ledger.Kind, name string, rows []ledger.O
 // The proposal was signed before the upgrade, and the office has since approved its file again.
 func TestOldProposalDoesNotRepeatAFundedPayout(t *testing.T) {
 	for _, kind := range []ledger.Kind{ledger.KindApprovePayout, ledger.KindRevisePayout} {
-		f, rows := newFixture(t, 3, 100), buildRows(1, 5)
+		f, rows := newFormat4Fixture(t, 3, 100), buildRows(1, 5)
 		f.requireApproval(approval{name: "week 5 again", payers: []uint32{0}, rows: rows}, ledger.OutcomeConfirmed)
 		f.requireOutcomes(f.signOldApproval(kind, "other", buildRows(2, 5)), ledger.OutcomeConfirmed)
 		f.requireOutcomes(f.signOldApproval(kind, "other, next week", buildRows(2, 6)), ledger.OutcomeConfirmed)
@@ -304,7 +304,7 @@ func TestNamedPayoutCoversNoLaterRowsOfAnother(t *testing.T) {
 }
 
 func TestOfflineApprovalsRepeatAWeeklyPayout(t *testing.T) {
-	f, week := newFixture(t, 2, 100), approval{payers: []uint32{0}, rows: buildRows(1, 5), isOffline: true}
+	f, week := newFormat4Fixture(t, 2, 100), approval{payers: []uint32{0}, rows: buildRows(1, 5), isOffline: true}
 	for _, name := range []string{"first", "second", "third"} {
 		week.name, week.repeats = name, week.name
 		f.requireApproval(week, ledger.OutcomeConfirmed)

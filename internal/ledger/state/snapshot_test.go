@@ -21,11 +21,6 @@ func (f *fixture) commitOptionalState() {
 		f.requireApproval(funded, ledger.OutcomeConfirmed)
 		f.requireOutcomes(f.signRelease("funded", 1, 0, 5), ledger.OutcomeConfirmed)
 		f.commitBlock(f.signApproval(approval{name: "draft", source: 3, payers: []uint32{1}, rows: buildRows(0, 1, 2, 2)})[0])
-	}
-	if f.state.next.protocol.Format >= chain.Format5 {
-		f.commitCancels(ledger.RememberedCount)
-		f.commitBlock(f.signSingle(0, ledger.Output{Recipient: 1, Amount: 1}))
-	} else if f.genesis.Format >= chain.Format3 {
 		for index, sequence := range []uint64{100, ledger.OrderGeneration, ledger.OrderGeneration + 1} {
 			part := ledger.Part{Tag: ledger.OrderTag{byte(index)}, IsCancelled: index == 2}
 			f.commitBlock(f.signPart(2, sequence, part, buildRows(1, 1)...))
@@ -64,7 +59,7 @@ func TestEveryByteOfASnapshotIsCoveredByARoot(t *testing.T) {
 	check := func(t *testing.T, f *fixture) {
 		snapshot, summary := f.state.EncodeSnapshot(), f.state.GetSummary()
 		header, roster := chain.Header{Height: summary.Height, AccountRoot: summary.AccountRoot}, new(chain.Roster)
-		roster.Format = f.genesis.Format
+		roster.Format = summary.Format
 		isAccepted := func(content []byte) bool {
 			state, err := DecodeSnapshot(f.genesis, codec.AppendChecksum(content))
 			return err == nil && state.GetSummary().Verify(header, chain.HeaderExtension{SystemRoot: summary.SystemRoot}, roster) == nil
@@ -79,7 +74,7 @@ func TestEveryByteOfASnapshotIsCoveredByARoot(t *testing.T) {
 			}
 		}
 	}
-	for format := chain.Format1; format <= chain.CurrentFormat; format++ {
+	for format := chain.Format1; format <= chain.Format4; format++ {
 		t.Run(fmt.Sprint("format ", format), func(t *testing.T) {
 			t.Parallel()
 			f := newFormatFixture(t, format, 3, 100)
@@ -89,13 +84,18 @@ func TestEveryByteOfASnapshotIsCoveredByARoot(t *testing.T) {
 				f.commitOptionalState()
 				check(t, f)
 			}
+			if format == chain.Format4 {
+				commitFormat5Block(f).commitCancels(ledger.RememberedCount)
+				f.requireOrder(newSingle(2, 1, 1), ledger.OutcomeConfirmed)
+				check(t, f)
+			}
 		})
 	}
 }
 
 // A payout without a revision or a reversal keeps its digest of format 1, but its ReversedTotal is decoded.
 func TestReversedTotalIsCoveredByTheSystemRoot(t *testing.T) {
-	f := newFixture(t, 3, 1000)
+	f := newFormat4Fixture(t, 3, 1000)
 	f.requireOutcomes(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindApprovePayout, Payers: []uint32{0}, Outputs: buildRows(1, 100)}), ledger.OutcomeConfirmed)
 	f.requireOutcomes(f.signPayoutRows(0, 1, 100), ledger.OutcomeConfirmed)
 
