@@ -26,7 +26,7 @@ identity makes the directory *unchecked*, and the status gives the reason. An un
 The ioctl now has an argument of the right size, and only those types get it.
 
 **A directory without origin files is a copy.** That deleted the guesses, and costs the operators of 0.3.0 or earlier one flag at the upgrade. The tests of the guesses
-(16, of which five were known issues) played restores that differed only in file times. `TestDirectoryWithoutOriginFilesIsACopyUntilItIsRecorded` replaces them, since no time is read any more, and
+(13, of which four were known issues) played restores that differed only in file times. `TestDirectoryWithoutOriginFilesIsACopyUntilItIsRecorded` replaces them, since no time is read any more, and
 `TestEndToEndBackupOfAReleaseIsACopy` restores a backup of each release on real processes.
 
 ## Volatile storage

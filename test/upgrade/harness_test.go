@@ -55,7 +55,14 @@ var releases = []release{
 	newRelease("8338c1c", chain.Format1, `"handoff_offsets_ns": [150000000, 300000000]`),
 	newRelease("f4269c2", chain.Format2, `"handoff_offset_ns": 300000000`),
 	newRelease("518807f", chain.Format3, `"handoff_offset_ns": 300000000`),
+	newRelease("406d9f0", chain.Format4, `"handoff_offset_ns": 300000000`),
 }
+
+// previousRelease wrote the format before the current one.
+var previousRelease = releases[chain.CurrentFormat-chain.Format2]
+
+// hasOriginFiles reports whether the release's directories can be told from their backups.
+func (r release) hasOriginFiles() bool { return r.format >= chain.Format4 }
 
 // runForEachRelease runs test in parallel, each time on a new site that has one of the releases installed.
 func runForEachRelease(t *testing.T, test func(t *testing.T, s *site, old release)) {
@@ -316,6 +323,7 @@ func (s *site) requireBalance(wallet string, expected uint64) {
 }
 
 // approveRestart has each named operator approve a restart at the height that the first one's validator shows.
+// Each directory is current, so its operator says so if the validator cannot tell.
 func (s *site) approveRestart(names ...string) {
 	s.t.Helper()
 	var savedHeight, height uint64
@@ -327,6 +335,9 @@ func (s *site) approveRestart(names ...string) {
 		// A validator refuses while it is behind, and once the others have completed the restart.
 		s.waitUntil("the approval of "+name, func() error {
 			_, err := s.tryCommand("restart approve %s %d", name, height)
+			if err != nil && strings.Contains(err.Error(), "is a copy") {
+				_, err = s.tryCommand("restart approve %s %d --disk-is-current", name, height)
+			}
 			if err != nil && strings.Contains(err.Error(), "restart is complete") {
 				return nil
 			}

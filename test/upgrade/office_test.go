@@ -65,9 +65,8 @@ func TestEndToEndOfficeContinuesAfterTheUpgradeAndTheLossOfItsApprovers(t *testi
 
 func TestEndToEndNewOfficeSaysThatTheNetworkAwaitsItsUpgrade(t *testing.T) {
 	t.Parallel()
-	last := releases[len(releases)-1]
-	s := newSite(t, last.getExecutable)
-	s.startNetwork(last.parameters)
+	s := newSite(t, previousRelease.getExecutable)
+	s.startNetwork(previousRelease.parameters)
 	ada := s.enrolWallets("ada")["ada"]
 	s.installRelease(getCurrentExecutable)
 	s.writeFile("week.csv", fmt.Sprintf("account,amount\n%s,10\n", ada))

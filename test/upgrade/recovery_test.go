@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/bilvana/mixledger/internal/lab/devnet"
 	"github.com/bilvana/mixledger/internal/node"
 )
 
@@ -76,4 +77,52 @@ func TestEndToEndRecoveryAndParameterChange(t *testing.T) {
 	for _, file := range []string{"before.receipt", "changed.receipt", "whole.chain"} {
 		s.runCommand("verify %s", file)
 	}
+}
+
+func TestEndToEndValidatorsAreUpgradedOneByOne(t *testing.T) {
+	t.Parallel()
+	last := releases[len(releases)-1]
+	s := newSite(t, last.getExecutable)
+	s.startNetwork(last.parameters)
+	replaceBinary := func(names ...string) {
+		s.installRelease(getCurrentExecutable)
+		s.killProcesses(names...)
+		s.startProcesses("node %s", names...)
+	}
+	replaceBinary("d")
+	s.requireRefusal("another release", "restart show a")
+	s.installRelease(last.getExecutable)
+	height := s.waitForStatus("a block", isReady, "a").Height
+	height = s.waitForStatus("three blocks without d", func(status node.Status) bool { return status.Height > height+2 }, "a").Height
+	replaceBinary("a")
+	s.waitForStatus("a link between the new binaries only", func(status node.Status) bool { return status.ReachableStake == 20 }, "a", "d")
+	replaceBinary("b")
+	s.approveRestart("a", "b", "d")
+	replaceBinary("c")
+	s.waitForStatus("the current format", func(status node.Status) bool { return isUpgraded(status) && status.Height > height }, validatorNames...)
+}
+
+func TestEndToEndBackupOfAReleaseIsACopy(t *testing.T) {
+	runForEachRelease(t, func(t *testing.T, s *site, old release) {
+		s.startNetwork(old.parameters)
+		s.killProcesses(validatorNames...)
+		s.requireNoError(devnet.CopyDirectory(s.getPath("backup"), s.getPath("a")))
+		s.requireNoError(errors.Join(os.RemoveAll(s.getPath("a")), os.Rename(s.getPath("backup"), s.getPath("a"))))
+		s.installRelease(getCurrentExecutable)
+		s.startProcesses("node %s", "a", "b", "c")
+		isCaughtUp := func(status node.Status) bool { return status.Replica.CaughtUp }
+		if origin := s.waitForStatus("the catch-up", isCaughtUp, "b").Origin; (origin.Kind == node.OriginCopy) == old.hasOriginFiles() {
+			t.Errorf("the origin of an untouched directory is %+v", origin)
+		}
+		s.waitUntil("the refusal", func() error {
+			height := s.waitForStatus("the catch-up", isCaughtUp, "a").Height
+			_, err := s.tryCommand("restart approve a %d", height+1)
+			if err == nil {
+				t.Fatal("the backup has approved the restart")
+			} else if strings.Contains(err.Error(), "is a copy") {
+				return nil
+			}
+			return err
+		})
+	})
 }

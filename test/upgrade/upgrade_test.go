@@ -225,9 +225,12 @@ func upgradeUnderLoad(t *testing.T, s *site, old release) {
 	s.installRelease(getCurrentExecutable)
 	s.startProcesses("node %s", "a", "b", "c")
 	s.startWallets(wallets...)
-	s.waitForStatus("the wait for the upgrade", func(status node.Status) bool { return strings.Contains(status.Problem, "waiting for the upgrade") }, "a", "b", "c")
+	s.waitForStatus("the catch-up", func(status node.Status) bool { return status.Replica.CaughtUp }, "a", "b", "c")
 	description := s.runCommand("restart show a")
-	s.requireText(description, fmt.Sprintf("-> %d", chain.CurrentFormat))
+	if old.format < chain.CurrentFormat {
+		s.requireText(s.runCommand("status a"), "waiting for the upgrade")
+		s.requireText(description, fmt.Sprintf("-> %d", chain.CurrentFormat))
+	}
 	s.approveRestart("a", "c")
 	s.killProcesses("c")
 	if old.format < chain.Format3 { // Later releases know the restart rounds.
@@ -236,6 +239,9 @@ func upgradeUnderLoad(t *testing.T, s *site, old release) {
 		s.installRelease(getCurrentExecutable)
 	}
 	s.startProcesses("node %s", "c")
+	if !old.hasOriginFiles() { // The statement that a copy is current ends with the process.
+		s.approveRestart("c")
+	}
 	s.approveRestart("b")
 	s.startProcesses("node %s", "d")
 	s.waitForStatus("the current format", isUpgraded, validatorNames...)
@@ -299,7 +305,11 @@ func TestEndToEndLocalNetworkOfAReleaseContinues(t *testing.T) {
 
 func TestEndToEndLocalNetworkContinuesThroughEveryRelease(t *testing.T) {
 	t.Parallel()
-	newSite(t, releases[0].getExecutable).continueLocalNetwork(releases[0].getExecutable, releases[1].getExecutable, releases[2].getExecutable)
+	var executables []func() (string, error)
+	for _, old := range releases {
+		executables = append(executables, old.getExecutable)
+	}
+	newSite(t, executables[0]).continueLocalNetwork(executables...)
 }
 
 // continueLocalNetwork makes one payment with each of the earlier executables, and one with the current one.
