@@ -27,6 +27,20 @@ might be of another chain (bug-retired-vote-key.md). That protected one key in a
 the members that followed the abandoned chain erased theirs anyway. A validator that knows of a fork still erases nothing. `TestTransitionAboveTheLastBlockErasesNoVoteKey` asserted
 the old rule, and `TestValidatorThatIsRemovedWhileOfflineErasesItsVoteKey` plays its schedule.
 
+**A false snapshot could get a validator killed for its memory.** A snapshot that only one peer offers is decoded before its roots can be compared. Measured live heap for each encoded byte,
+with 8,192 of the smallest items: accounts 2.9 to 3.1, office records 5.1 to 6.6, payouts 6.8 to 32. The known issue had measured only the first.
+
+| option | result |
+|---|---|
+| Wait for a third's hash while a quorum is ahead | Not built: `TestSlowBlocksDoNotSuppressASinglePeersSnapshot` and one intact copy both need a single peer's snapshot then |
+| A first pass that streams both roots | Not built: a second implementation of the account tree, the order records and every payout digest, for five formats |
+| Open the counts from the header | Not built: it bounds accounts and office records, but not a payout's pages and drafts |
+| A budget that doubles after each failure | Not built: the faulty peer causes the failures |
+| **Reserve an upper bound before each part, against the host's available memory** | The six false snapshots are refused after 74 kB, in place of 1.8 to 4.0 MB |
+
+A true snapshot that does not fit could not be run anyway, but the bound is up to twice the real size for accounts, and more for payouts. So it applies only to a single peer's offer, and the refusal is logged.
+A false snapshot can still take the free memory of a large host for the time of its decoding. `TestFalseSnapshotIsRefusedBeforeItExceedsTheMemoryLimit` replaces the known issue's test, whose bound was a constant.
+
 **A key that 0.1.0 replaced can get an account again** if every validator that answers the registrar hides the replacement. Only that release's data causes it, and no fix exists:
 
 | option | why not |

@@ -57,8 +57,9 @@ type Host interface {
 	GetResumedEpoch() uint32
 	// PreserveState stores the current state for good. It precedes a snapshot that may be of another chain.
 	PreserveState()
-	// InstallSnapshot returns an error if content does not match proof, which is verified.
-	InstallSnapshot(proof chain.BlockProof, content *wire.Reader) error
+	// InstallSnapshot returns an error if content does not match proof, which is verified. isAuthenticated means that a third
+	// of the stake has offered the hash of content.
+	InstallSnapshot(proof chain.BlockProof, content *wire.Reader, isAuthenticated bool) error
 }
 
 // Config holds the dependencies of a Client and a Server.

@@ -30,7 +30,8 @@ func (c *Client) consumeDownload(d *download) error {
 		if err := c.config.Rosters.checkEpoch(d.proof.Header); err != nil {
 			return err
 		}
-		if firstSkipped := c.height + 1; c.contradictsCommonOffer(d) || c.host.InstallSnapshot(d.proof, d.openSnapshot()) != nil {
+		_, isCommon := c.findCommonOffer(d)
+		if firstSkipped := c.height + 1; c.contradictsCommonOffer(d) || c.host.InstallSnapshot(d.proof, d.openSnapshot(), isCommon) != nil {
 			err = errInvalidContent
 		} else if c.backfillFrom == 0 || c.backfillFrom > firstSkipped {
 			c.backfillFrom = firstSkipped

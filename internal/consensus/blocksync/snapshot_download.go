@@ -70,7 +70,8 @@ func (c *Client) writeChunk(d *download, chunk *protocol.Chunk) (err error) {
 }
 
 // A snapshot's roots can be compared only after it is decoded, and a false one can take several times its size in memory.
-// So it is first compared with the hash that a third of the stake has offered, and one without such a hash is the last resort.
+// So it is first compared with the hash that a third of the stake has offered, and one without such a hash is the last resort,
+// which is decoded only within the available memory.
 
 // findCommonOffer returns the offer of a third of the stake for the snapshot d.
 func (c *Client) findCommonOffer(d *download) (offer protocol.SnapshotOffer, found bool) {

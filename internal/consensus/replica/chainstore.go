@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -44,7 +45,9 @@ func (s *chainStore) loadState() error {
 		return err
 	}
 	for _, height := range slices.Backward(heights) {
-		err := s.snapshots.Load(height, s.adoptSnapshot)
+		err := s.snapshots.Load(height, func(proof chain.BlockProof, content *wire.Reader) error {
+			return s.adoptSnapshot(proof, content, math.MaxInt64)
+		})
 		if err == nil || errors.Is(err, store.ErrUnsupportedVersion) {
 			return err
 		}
@@ -213,7 +216,7 @@ func (s *chainStore) closeState() error {
 }
 
 // adoptSnapshot replaces the committed state if content matches the header of proof, which the caller trusts.
-func (s *chainStore) adoptSnapshot(proof chain.BlockProof, content *wire.Reader) error {
+func (s *chainStore) adoptSnapshot(proof chain.BlockProof, content *wire.Reader, maxMemoryBytes int64) error {
 	extension, directory := chain.ReadHeaderExtension(content), s.config.Genesis.ReadDirectory(content)
 	if err := content.Err(); err != nil {
 		return err
@@ -221,7 +224,7 @@ func (s *chainStore) adoptSnapshot(proof chain.BlockProof, content *wire.Reader)
 	if extension.Hash() != proof.Header.ExtensionHash || directory.Hash() != extension.DirectoryHash {
 		return errors.New("snapshot's directory does not match its header")
 	}
-	state, err := ledgerstate.ReadSnapshot(s.config.Genesis, content, orderStorage{s})
+	state, err := ledgerstate.ReadBoundedSnapshot(s.config.Genesis, content, orderStorage{s}, maxMemoryBytes)
 	if err != nil {
 		return err
 	}

@@ -85,6 +85,9 @@ type Config struct {
 	// GetResumeTime returns the local time at which the process last resumed from a suspension. It may be nil, and
 	// a suspension may then lengthen timeouts as a slow machine does.
 	GetResumeTime func() time.Time
+	// GetAvailableMemory returns the bytes that the process can still allocate. It bounds the decoding of a snapshot that
+	// only one peer offers. If it is nil, there is no bound.
+	GetAvailableMemory func() int64
 	// Logger may be nil.
 	Logger *slog.Logger
 	// UplinkBitsPerSecond limits the size of this validator's proposals to what

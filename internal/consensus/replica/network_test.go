@@ -128,6 +128,8 @@ type testNode struct {
 	fs, keyFS *vfs.Memory
 	// isCopy and isCheckedOriginal are those of Config.
 	isCopy, isCheckedOriginal bool
+	// getAvailableMemory is Config.GetAvailableMemory.
+	getAvailableMemory func() int64
 	// minSigningHeight is Config.MinSigningHeight.
 	minSigningHeight uint64
 	// failure is the error that stopped the replica. It fails the test unless isFailureExpected is set.
@@ -208,8 +210,8 @@ func (node *testNode) start() {
 		Signer: node.getSigner(), Scheme: cmp.Or[chain.Scheme](n.scheme, additiveScheme{}), FS: node.fs, KeyFS: node.keyFS, Network: node,
 		Seed: n.random.Uint64(), OnCommit: n.checkCommit, UplinkBitsPerSecond: uplinkBitsPerSecond, AccountsPerRange: n.accountsPerRange,
 		OnExecute:     func(Executed) { node.executedAt = n.now.Add(node.getComputationTime()) },
-		GetResumeTime: func() time.Time { return node.resumedAt },
-		IsCopy:        node.isCopy, IsCheckedOriginal: node.isCheckedOriginal, MinSigningHeight: node.minSigningHeight,
+		GetResumeTime: func() time.Time { return node.resumedAt }, GetAvailableMemory: node.getAvailableMemory,
+		IsCopy: node.isCopy, IsCheckedOriginal: node.isCheckedOriginal, MinSigningHeight: node.minSigningHeight,
 	}, n.now)
 	n.requireNoError(err)
 	node.Replica, node.failure = replica, nil

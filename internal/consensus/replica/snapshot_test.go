@@ -238,3 +238,26 @@ func TestFalseSnapshotIsNotDecodedWhileAThirdOffersOne(t *testing.T) {
 		})
 	}
 }
+
+// No old block is available. At first only validator 2 offers a snapshot, and then all do.
+func TestSinglePeersSnapshotIsDecodedOnlyWithinTheAvailableMemory(t *testing.T) {
+	n := startNetwork(t, 4)
+	n.runBlocks(16)
+	isCommon := false
+	n.filter = func(from, _ chain.ValidatorID, message protocol.Message) bool {
+		if status, isStatus := message.(*protocol.Status); isStatus && from != 2 && !isCommon {
+			status.Snapshot = protocol.SnapshotOffer{}
+		} else if chunk, isChunk := message.(*protocol.Chunk); isChunk && chunk.Object.Kind != protocol.ObjectSnapshot {
+			*chunk = protocol.Chunk{ChunkRequest: chunk.ChunkRequest}
+		}
+		return true
+	}
+	node := n.nodes[0]
+	node.getAvailableMemory = func() int64 { return 1000 }
+	node.restartWith(vfs.NewMemory())
+	if n.runFor(time.Minute); node.getHeight() > 0 || node.slowPaths["false snapshot decoded"] == 0 {
+		t.Fatalf("the height is %d after the events %v, expected a refused snapshot", node.getHeight(), node.slowPaths)
+	}
+	isCommon = true
+	n.runUntil(time.Minute, "the snapshot of a third", func() bool { return node.getHeight() > 0 })
+}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/gridtimer"
@@ -143,7 +144,7 @@ func (s syncHost) GetResumedEpoch() uint32 { return s.r.guard.resumedEpoch }
 
 func (s syncHost) PreserveState() { s.r.store.preserveState() }
 
-func (s syncHost) InstallSnapshot(proof chain.BlockProof, content *wire.Reader) error {
+func (s syncHost) InstallSnapshot(proof chain.BlockProof, content *wire.Reader, isAuthenticated bool) error {
 	r := s.r
 	if r.err != nil {
 		return r.err
@@ -153,7 +154,12 @@ func (s syncHost) InstallSnapshot(proof chain.BlockProof, content *wire.Reader) 
 		r.commitBlock(b, proof.Certificate, true)
 		return nil
 	}
-	if err := r.store.adoptSnapshot(proof, content); err != nil {
+	maxMemoryBytes := int64(math.MaxInt64)
+	if !isAuthenticated && r.config.GetAvailableMemory != nil {
+		maxMemoryBytes = r.config.GetAvailableMemory()
+	}
+	if err := r.store.adoptSnapshot(proof, content, maxMemoryBytes); err != nil {
+		r.logger.Warn("a downloaded snapshot is refused", "height", proof.Header.Height, "error", err)
 		r.countSlowPath("false snapshot decoded")
 		return err
 	}

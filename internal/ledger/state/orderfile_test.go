@@ -3,7 +3,6 @@ package state
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"io"
 	"math/rand/v2"
 	"reflect"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
@@ -166,23 +164,6 @@ func TestMemoryDoesNotGrowWithOrderRecords(t *testing.T) {
 		t.Errorf("%d of %d new payments read a full generation, expected at most 2%%", falsePositiveCount, accountCount)
 	}
 	requireNoError(t, errors.Join(file.Close(), loaded.Close(), f.state.Close()))
-}
-
-// A faulty source fills a snapshot with accounts in place of order records. Unless a third of the stake has offered its
-// hash, it is verified only after it is decoded.
-func TestKnownIssueFalseSnapshotExceedsTheMemoryBudget(t *testing.T) {
-	const memoryBudget, trueSnapshotSize = 300e6, 142e6 // with 60,000 accounts
-	f := newFixture(t, 4096, 0)
-	snapshot := f.state.EncodeSnapshot()
-	before := measureLiveHeap()
-	decoded, err := ReadSnapshot(f.genesis, wire.NewReader(snapshot), &testStorage{fs: vfs.NewMemory()})
-	requireNoError(t, err)
-	var violation error
-	if size := float64(measureLiveHeap()-before) * trueSnapshotSize / float64(len(snapshot)); size > memoryBudget {
-		violation = fmt.Errorf("a false snapshot of the true size takes %.0f MB before its roots are compared", size/1e6)
-	}
-	runtime.KeepAlive([]any{f, snapshot, decoded})
-	knownissue.ExpectFailure(t, violation)
 }
 
 // Each first write of an account adds a page and an extent to a sparse file.

@@ -64,9 +64,22 @@ func DecodeSnapshot(genesis *chain.Genesis, data []byte) (*State, error) {
 // ReadSnapshot inverts WriteSnapshot for the rest of input, and recomputes both roots. The state is unverified until
 // Summary.Verify accepts it. storage may be nil.
 func ReadSnapshot(genesis *chain.Genesis, input *wire.Reader, storage Storage) (*State, error) {
+	return ReadBoundedSnapshot(genesis, input, storage, math.MaxInt64)
+}
+
+// Upper bounds of the memory of a decoded state that has a Storage.
+const (
+	maxLeafMemory  = 600  // of an account or a recent entry, without order records
+	maxOrderMemory = 1600 // of an account's order records, which also take at most twice their encoded size
+	// maxSystemExpansion is the memory for each encoded byte of the office log and the system state.
+	maxSystemExpansion = 48
+)
+
+// ReadBoundedSnapshot is ReadSnapshot for input that may be false. It fails before it allocates over maxMemoryBytes.
+func ReadBoundedSnapshot(genesis *chain.Genesis, input *wire.Reader, storage Storage, maxMemoryBytes int64) (*State, error) {
 	state := &State{system: system.NewState(&genesis.Roles)}
 	state.SetStorage(storage)
-	err := codec.ReadFile(input, func(reader *wire.Reader) { state.readFrom(reader, genesis) })
+	err := codec.ReadFile(input, func(reader *wire.Reader) { state.readFrom(reader, genesis, maxMemoryBytes) })
 	if err = errors.Join(state.orders.err, err); err != nil {
 		return nil, errors.Join(fmt.Errorf("ledger: decode snapshot: %w", err), state.Close())
 	}
@@ -74,7 +87,13 @@ func ReadSnapshot(genesis *chain.Genesis, input *wire.Reader, storage Storage) (
 	return state, nil
 }
 
-func (s *State) readFrom(reader *wire.Reader, genesis *chain.Genesis) {
+func (s *State) readFrom(reader *wire.Reader, genesis *chain.Genesis, maxMemoryBytes int64) {
+	var memoryBytes int64
+	reserveMemory := func(size int64) {
+		if memoryBytes += size; memoryBytes > maxMemoryBytes {
+			reader.Fail("state may take %d MB of memory or more, and %d MB are available", memoryBytes/1e6, maxMemoryBytes/1e6)
+		}
+	}
 	if string(reader.Bytes(len(snapshotMagic))) != snapshotMagic {
 		reader.Fail("file does not start with %q", snapshotMagic)
 	}
@@ -91,15 +110,21 @@ func (s *State) readFrom(reader *wire.Reader, genesis *chain.Genesis) {
 	s.summary.Supply = system.Supply{Opening: reader.Uvarint(), Issued: reader.Uvarint(), Redeemed: reader.Uvarint()}
 	if format != chain.Format1 {
 		reader.Fill(s.tree.Seed[:])
-		s.recent = ledger.ReadRecentEntries(reader, ledger.MaxAccounts)
+		s.recent = ledger.ReadRecentEntries(reader, int(min(ledger.MaxAccounts, maxMemoryBytes/maxLeafMemory)))
 	}
-	s.accounts = make([]ledger.Account, codec.ReadCount(reader, ledger.MaxAccounts-len(s.recent), 32+ledger.MinAccountSize))
+	accountCount := codec.ReadCount(reader, ledger.MaxAccounts-len(s.recent), 32+ledger.MinAccountSize)
+	if reserveMemory(int64(accountCount+len(s.recent)) * maxLeafMemory); reader.Err() != nil {
+		return
+	}
+	s.accounts = make([]ledger.Account, accountCount)
 	for index := range s.accounts {
 		s.accounts[index].ReadFrom(reader, format)
 	}
+	reserveMemory(min(int64(accountCount)*maxOrderMemory, 2*int64(reader.Len())))
 	if format >= chain.Format3 {
 		s.orders.readFrom(reader, len(s.accounts))
 	}
+	reserveMemory(int64(reader.Len()) * maxSystemExpansion) // After a failure every count is 0.
 	s.officeLog = make([]system.Record, codec.ReadCount(reader, math.MaxInt, 33))
 	for index := range s.officeLog {
 		s.officeLog[index] = system.ReadRecord(reader, format)
