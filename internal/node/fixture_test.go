@@ -117,6 +117,18 @@ func checkValidatorFixture(t *testing.T, source string) {
 	}
 }
 
+func TestFormat4FixtureHasNotExecutedItsPendingTransactions(t *testing.T) {
+	for _, name := range []string{"validator", "peers/b", "peers/c", "peers/d"} {
+		_, commit := openFixtureReplica(t, copyFixture(t, filepath.Join("../../test/fixtures/406d9f0", name)))
+		// The recipients 122 and 123 have the last paid row of the list, and the first unpaid one.
+		for number, expected := range map[uint32]uint64{12: 84_00, 13: 20_00, 14: 0, 15: 1197_00, 16: 183_00, 122: 1_00, 123: 0} {
+			if account, _ := commit.State.GetAccount(number); account.Balance != expected {
+				t.Errorf("%s: account %d has %d, expected %d", name, number, account.Balance, expected)
+			}
+		}
+	}
+}
+
 type discardSocket struct{}
 
 func (discardSocket) Send(netip.AddrPort, []byte) {}
@@ -163,7 +175,7 @@ func checkWalletFixture(t *testing.T, source string) {
 
 // test/fixtures/README.md has the values.
 func TestPayersWalletOfAReleaseKeepsItsPayouts(t *testing.T) {
-	for release, expected := range map[string]uint64{"8338c1c": 362_50, "f4269c2": 362_50, "518807f": 336_50} {
+	for release, expected := range map[string]uint64{"8338c1c": 362_50, "f4269c2": 362_50, "518807f": 336_50, "406d9f0": 336_50} {
 		phone, _ := openFixtureWallet(t, filepath.Join("../../test/fixtures", release, "payer"))
 		half, err := phone.GetPayment("half")
 		if balance := phone.GetBalance().Amount; err != nil || half.Status != client.StatusConfirmed || balance != expected {
@@ -173,7 +185,7 @@ func TestPayersWalletOfAReleaseKeepsItsPayouts(t *testing.T) {
 }
 
 func TestOfflineWalletOfAReleaseKeepsItsCodes(t *testing.T) {
-	for _, release := range []string{"f4269c2", "518807f"} {
+	for _, release := range []string{"f4269c2", "518807f", "406d9f0"} {
 		t.Run(release, func(t *testing.T) { checkOfflineFixture(t, filepath.Join("../../test/fixtures", release)) })
 	}
 }
