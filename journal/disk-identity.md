@@ -50,9 +50,15 @@ One comparison of `program_format` replaces three guesses about an old validator
 
 | deleted test | replacement |
 |---|---|
+| `TestArchiveOfAnEarlierReleaseIsACopy`, `TestCopyOfAnEarlierReleaseWithNewTimesIsDetected`, `TestBackupOfAnEarlierReleaseThatIsRestoredInPlaceIsDetected`, `TestRefreshedBackupOfAnEarlierReleaseIsACopy`, `TestRefreshedBackupOfTheDataDirectoryAloneIsACopy`, `TestNewTimesOfTheSigningFilesAloneMarkACopy`, `TestKnownIssueCopyOfAnEarlierReleaseUnderASlowClock…`, `TestKnownIssueIncrementalBackup…` | The two tests above: each of those directories lacks origin files |
+| `TestStartAndUpgradeOfAnEarlierDirectoryMarkNoCopy`, `TestNewOrAppendedLogMarksNoCopy`, `TestLastSlotOfEachReleaseIsRead`, `TestKnownIssueOriginalWithAnOverwrittenKeyFile…`, `TestKnownIssueOriginalWithAKilledStart…` | The same two: such an original is now a copy by rule, until it is recorded |
+| `TestRestoreIsDetectedByBirthTimesOrGenerations`, `TestKnownIssueRestoreWithoutBirthTimesIsNotDetected` | `TestRestoreIsDetectedByBirthTimesOrGenerationsAndOtherwiseUnchecked` |
+| `TestKeysOfAnEarlierInitAreACopyOnceTheChainHasStarted`, `TestKeysOfAnEarlierInitOverANewInitAreACopy` | `TestKeysOfAnEarlierInitAreInstalledOnlyBeforeTheStart`, `TestUnusedMarkerDoesNotCoverRestoredKeys`: such keys are now refused |
 | `TestUpgradeWithoutAnIntactThirdIsRefused` | `TestUpgradeWithoutAnIntactThirdDoesNotComplete`: the same disks; the refusal only kept the way back open |
 | `TestValidatorOfAnEarlierFormatSendsNoTrailer`, `TestMessagesWithoutATrailer…`, `TestEndToEndEarlierDirectoryGetsItsOriginFilesOnlyAtTheApproval` | `TestEndToEndValidatorsAreUpgradedOneByOne`: one new validator beside three old ones, and then a second |
 | `TestRestoredFileTimesMarkACopyOnlyBeforeTheApproval`, `TestEndToEndOriginFilesOfAnAbandonedUpgradeHideNoRestore`, `TestKnownIssueBackupOfAnUnfinishedRestart…` | None for the return to an old binary, which is unsupported; the restore is in the tests above |
 | `TestStaleStateKeepsItsReleasesFormat…`, `TestNothingIsDeletedBeforeTheUpgrade` | None: they asserted only that an old binary could read the files |
+
+`TestOperatorsResumeAChainOfAnEarlierFormatAfterAFork` expected that refusal too, and now expects the halt.
 
 Kept, because it reads stored data: the signing states of formats 1 and 2, `restart.bin` of 0.2.0, the candidates of format 1, and the API's search for keys that format 1 replaced.

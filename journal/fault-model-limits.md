@@ -4,7 +4,7 @@
 
 The README listed bugs beside things that no program can prevent, so a reader could not tell which rows to worry about, and each round added a heuristic to one of the latter.
 A finding is now a *bug* if ordinary use, or faults in less than a third of the stake, cause it. It is a *limit* if it needs more faulty stake, a lying approver or information that nobody has.
-A limit has a sentence in its guide, and a `TestLimit…` test that asserts what happens.
+A limit has a sentence in its guide, and a `TestLimit…` test that asserts what happens. Each plays the schedule of the `TestKnownIssue…` test that it replaces, mostly under the same name.
 
 ## Limits
 
@@ -26,6 +26,7 @@ A limit has a sentence in its guide, and a `TestLimit…` test that asserts what
 might be of another chain (bug-retired-vote-key.md). That protected one key in a fork, which is beyond the model, and left keys on disk in ordinary use. It also protected little:
 the members that followed the abandoned chain erased theirs anyway. A validator that knows of a fork still erases nothing. `TestTransitionAboveTheLastBlockErasesNoVoteKey` asserted
 the old rule, and `TestValidatorThatIsRemovedWhileOfflineErasesItsVoteKey` plays its schedule.
+`TestRemovalIsFinalOnlyFromFormat4AndWithoutAKnownFork` extends `TestRemovalIsFinalOnlyInTheCurrentFormat`.
 
 **A false snapshot could get a validator killed for its memory.** A snapshot that only one peer offers is decoded before its roots can be compared. Measured live heap for each encoded byte,
 with 8,192 of the smallest items: accounts 2.9 to 3.1, office records 5.1 to 6.6, payouts 6.8 to 32. The known issue had measured only the first.

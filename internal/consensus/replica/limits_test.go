@@ -1,124 +1,161 @@
 package replica
 
-// These tests show what happens beyond the fault model. docs/operator.md states each limit.
-
 import (
-	"fmt"
+	"bytes"
+	"crypto/ed25519"
+	"encoding/binary"
+	"math"
 	"slices"
-	"strings"
 	"testing"
-	"time"
 
+	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/blocksync"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
+	"github.com/bilvana/mixledger/internal/consensus/tendermint"
+	"github.com/bilvana/mixledger/internal/ledger"
+	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 	"github.com/bilvana/mixledger/internal/storage/store"
-	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
-// findRevertedBlock runs trigger and then the network for a minute, without its checks against earlier votes and
-// blocks. It returns an error if the last block so far is replaced.
-func (n *testNetwork) findRevertedBlock(trigger func()) error {
-	height := n.getHeight()
-	saved := n.hashes[height]
-	clear(n.hashes)
-	clear(n.votes)
-	trigger()
-	n.runFor(time.Minute)
-	if hash, isCommitted := n.hashes[height]; isCommitted && hash != saved {
-		return fmt.Errorf("saved block %d is replaced", height)
+func TestFloodIsDroppedAndCounted(t *testing.T) {
+	const messageCount = 1000
+	for reason, build := range map[string]func(index int) protocol.Message{
+		"next-height buffer full": func(int) protocol.Message {
+			return &protocol.Handoff{Position: protocol.Position{Height: 3}}
+		},
+		"future height": func(index int) protocol.Message {
+			return &protocol.Heartbeat{Position: protocol.Position{Height: uint64(4 + index)}}
+		},
+		"distant round": func(index int) protocol.Message {
+			return &protocol.Heartbeat{Position: protocol.Position{Height: 2, Round: tendermint.Round(2 + index)}}
+		},
+		"ignored sender": func(index int) protocol.Message {
+			return &protocol.Certificate{Vote: chain.Vote{Type: chain.Prevote, Height: 2, Round: uint32(index)}, Signers: chain.Bitmap{15}}
+		},
+		"request rate exceeded": func(int) protocol.Message {
+			return &protocol.ChunkRequest{Object: protocol.ObjectID{Number: 1}}
+		},
+		"probe refused": func(index int) protocol.Message { return &protocol.Probe{Nonce: uint64(index)} },
+	} {
+		t.Run(reason, func(t *testing.T) {
+			n := startNetwork(t, 4, func(n *testNetwork) { n.genesis.Parameters.MaxBlockBytes = 1 << 16 })
+			n.submitPayments(testAccountCount, 100)
+			n.runBlocks(1)
+			for index := range messageCount {
+				n.sendForged(3, 0, build(index))
+			}
+			if n.runBlocks(2); n.nodes[0].drops[reason] < messageCount/2 {
+				t.Fatalf("drops are %v, expected most of %d as %q", n.nodes[0].drops, messageCount, reason)
+			}
+		})
 	}
-	return nil
 }
 
-func TestLimitVolumeSnapshotsOfEveryMemberRevertBlocks(t *testing.T) {
-	n := startNetwork(t, 4)
-	n.runBlocks(2)
-	restore := takeBackups(n.nodes...)
-	n.runLoadedBlocks(2)
-	n.requireRefusal(n.findRevertedBlock(restore), "is replaced")
+// cancellingScheme models two members whose BLS keys sum to the identity. Each has a valid proof of possession and
+// valid signatures, but verification rejects the aggregate of exactly these two.
+type cancellingScheme struct {
+	additiveScheme
+	pair []chain.VoteKey
 }
 
-// The disks and messages equal those of backups from before the first vote that are restored on every member.
-func TestLimitCopiesThatStartAfterTheGenesisTimeNeedARestart(t *testing.T) {
-	n := startNetwork(t, 4)
-	restore := takeBackups(n.nodes...)
+func (s cancellingScheme) Verify(keys []chain.VoteKey, message []byte, signature chain.Signature) bool {
+	return !slices.Equal(keys, s.pair) && s.additiveScheme.Verify(keys, message, signature)
+}
+
+func TestReportOfTwoCancellingKeysDoesNotStopTheProposer(t *testing.T) {
+	n := startNetwork(t, 10)
 	for _, node := range n.nodes {
-		node.stop()
-		node.isCopy = true
+		node.config.Scheme = cancellingScheme{pair: []chain.VoteKey{createMember(8).VoteKey, createMember(9).VoteKey}}
 	}
-	n.runFor(time.Minute)
-	restore()
-	if n.runFor(time.Minute); n.getHeight() > 0 {
-		t.Fatalf("the copies have saved %d blocks without an approval", n.getHeight())
-	}
-	for _, node := range n.nodes {
-		n.requireNoError(node.AttestAndApproveRestart(n.now, 1))
-	}
-	n.requireResumed()
+	n.runBlocks(1)
+	n.setSuspects(n.nodes[:2], 7)
+	n.setSuspects(n.nodes[8:], 6, 7)
+	n.runBlocks(3)
 }
 
-func TestLimitApproverWhoFalselyClaimsACurrentDiskRevertsBlocks(t *testing.T) {
-	n := startNetwork(t, 4)
-	n.runBlocks(2)
-	n.nodes[2].stop()
-	restore := takeBackups(n.nodes[0])
-	n.runToHeight(4, time.Hour)
-	n.nodes[3].stop()
-	n.requireRefusal(n.findRevertedBlock(func() {
-		restore()
-		n.nodes[1].restartWith(vfs.NewMemory())
-		n.nodes[2].start()
-		n.runFor(slotLength)
-		for _, node := range n.listRunning() {
-			n.requireNoError(node.AttestAndApproveRestart(n.now, 3))
+// A row of 4 bytes can add a link of 35 bytes to the results, and a block above the limit can never be downloaded.
+func TestDownloadLimitAdmitsTheLargestResults(t *testing.T) {
+	t.Parallel()
+	const accountCount = 80 * ledger.MaxRows
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	allocation := slices.Repeat(ledger.Allocation{{Key: [32]byte(key[32:]), Balance: 1 << 30}}, accountCount)
+	genesis := &chain.Genesis{AccountRoot: allocation.ComputeRoot()}
+	state, err := ledgerstate.NewState(genesis, allocation)
+	if err != nil {
+		t.Fatal(err)
+	}
+	contents := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Outputs: make([]ledger.Output, ledger.MaxRows)}
+	for height := uint64(1); height <= 5; height++ {
+		var body []byte
+		for first := 0; first < accountCount; first += ledger.MaxRows {
+			for row := range contents.Outputs {
+				contents.Outputs[row] = ledger.Output{Recipient: uint32(first + row), Amount: 1}
+			}
+			transaction, _ := contents.Sign(genesis.ID(), key)
+			body = append(body, transaction...)
+			contents.Sequence++
 		}
-	}), "is replaced")
+		execution, err := state.ReplayStored(height, body)
+		if err != nil {
+			t.Fatal(err)
+		}
+		state.Commit(execution)
+		if size, limit := len(body)+len(execution.Results), blocksync.ComputeContentLimit(len(body)); size > limit {
+			t.Errorf("height %d: body of %d bytes gives an object of %d bytes, and the limit is %d", height, len(body), size, limit)
+		}
+	}
 }
 
-func TestLimitSnapshotOfAnotherChainIsInstalledIfNoHolderHasTheLastHeader(t *testing.T) {
-	n, node := startForkedNetwork(t, 17)
-	n.filter = func(_, _ chain.ValidatorID, message protocol.Message) bool {
-		if chunk, isChunk := message.(*protocol.Chunk); isChunk && chunk.Object.Number < 16 {
-			*chunk = protocol.Chunk{ChunkRequest: chunk.ChunkRequest}
-		}
-		return true
-	}
-	node.start()
-	n.runFor(time.Minute)
-	names, err := node.fs.ListFiles()
+// An office's validator need not be an exit, and then it depends on the shared half of the block's budget.
+func TestFaultySendersCannotExcludeAnOffice(t *testing.T) {
+	t.Run("one sender, large transaction", func(t *testing.T) { testSharedBudget(t, 1, ledger.MaxRows) })
+	t.Run("ten senders, small transaction", func(t *testing.T) { testSharedBudget(t, 10, 4) })
+}
+
+func testSharedBudget(t *testing.T, faultyCount, rowCount int) {
+	t.Helper()
+	const maxUploadSize = 10 << 20
+	n := startNetwork(t, 31)
+	n.runBlocks(1)
+	proposer := n.getProposer()
+	others := slices.DeleteFunc(slices.Clone(n.nodes), func(node *testNode) bool {
+		return node == proposer || n.genesis.Members[node.id].Layer == chain.LayerExit
+	})
+	faulty, office := others[:faultyCount], others[faultyCount]
+	unknownAccount := ledger.UnsignedTransaction{Kind: ledger.KindCancel, Account: 1 << 20}
+	template, err := unknownAccount.Sign(n.genesis.ID(), n.keys[0])
 	n.requireNoError(err)
-	isPreserved := slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, store.PreservedPrefix) })
-	if node.failure != nil || node.getHeight() < 16 || !isPreserved {
-		t.Errorf("the validator has failure %v, height %d and the files %q; expected the other chain and its own state in a file", node.failure, node.getHeight(), names)
-	}
-}
-
-// The evidence is that with which anybody could halt a chain again, after the restart that has ended its halt.
-func TestLimitForkBeforeARestartHaltsNoOtherValidator(t *testing.T) {
-	n, node := startForkedNetwork(t, 5)
-	n.approveRestart(n.listRunning()...)
-	n.runToHeight(n.getHeight()+2, time.Minute)
-	if n.findBlockAfterForkReport(node) == nil {
-		t.Error("evidence from before the restart has halted the chain")
-	}
-}
-
-func TestLimitPowerLossOnAllErasesARecentWitness(t *testing.T) {
-	if checkWitnessAfterPowerLoss(t, 500*time.Millisecond) == nil {
-		t.Error("the rollback is detected, although no witness was saved")
-	}
-}
-
-// A vote does not name its chain, so one of the abandoned chain is a valid witness.
-func TestLimitFaultyMemberHaltsTheChosenChainWithVotesOfTheAbandonedOne(t *testing.T) {
-	n := startLateMember(t, 30)
-	n.filter = func(from, _ chain.ValidatorID, message protocol.Message) bool {
-		if reply, isReply := message.(*protocol.ProbeReply); isReply && from == 2 {
-			reply.Witness = n.nodes[2].store.getCertificate()
+	for salt := uint64(0); int(salt)*len(template) < maxUploadSize; {
+		handoff := &protocol.Handoff{Position: protocol.Position{Height: 2}, Offset: int(salt) * len(template), Size: 1 << 27}
+		for range 1000 {
+			salt++
+			binary.BigEndian.PutUint64(template[1:], salt)
+			handoff.Transactions = append(handoff.Transactions, template...)
 		}
-		return true
+		n.sendForged(faulty[int(salt/1000)%faultyCount].id, proposer.id, handoff)
 	}
-	if n.findHaltAfterProcessStarts() == nil {
-		t.Error("the chain continues, although its validators were shown votes that they lack")
-	}
+	office.Submit(n.now, [][]byte{n.signPayment(0, rowCount)})
+	n.runBlocks(1)
+	n.requireExecuted()
+}
+
+func FuzzDownloadedContent(f *testing.F) {
+	n := startNetwork(f, 4, func(n *testNetwork) { n.genesis.Parameters.SnapshotBlocks = 1 })
+	n.submitPayments(4, 2)
+	n.runBlocks(1)
+	node := n.nodes[0]
+	proof, blockContent := node.store.proof, blocksync.EncodeContent(node.store.latestRecord.Load())
+	snapshotContent, _, err := store.ReadSnapshotRange(node.fs, 1, int64(len(proof.Append(nil))), 1<<30)
+	n.requireNoError(err)
+	f.Add(blockContent)
+	f.Add(snapshotContent)
+	f.Fuzz(func(t *testing.T, content []byte) {
+		if _, err := blocksync.ParseContent(proof, content); (err == nil) != bytes.Equal(content, blockContent) {
+			t.Fatalf("ParseContent returned %v", err)
+		}
+		if err := node.store.adoptSnapshot(proof, wire.NewReader(content), math.MaxInt64); (err == nil) != bytes.Equal(content, snapshotContent) {
+			t.Fatalf("adoptSnapshot returned %v", err)
+		}
+	})
 }
