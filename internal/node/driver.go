@@ -100,7 +100,9 @@ func (n *Node) publishStatus() {
 	if status.Disk == protocol.DiskTrusted.String() && (previous == nil || previous.Disk != status.Disk || previous.Height != status.Height) {
 		n.trustedTipChanged.notify()
 	}
-	isServing := status.CaughtUp && status.Disk != protocol.DiskUnchecked.String() && status.Member && n.clock.IsSynchronized() && len(state.Keys) > 0 &&
+	// Phones reconnect and resend during a supermajority's wait, so that the first blocks hold their payments.
+	hasCurrentChain := status.Disk != protocol.DiskUnchecked.String() || status.Resumption.HasSupermajority()
+	isServing := status.CaughtUp && hasCurrentChain && status.Member && n.clock.IsSynchronized() && len(state.Keys) > 0 &&
 		state.Directory.Roster.Format == chain.CurrentFormat
 	if wasServing := n.serving.Swap(isServing); isServing && !wasServing {
 		n.watcher.AnnounceReadiness()

@@ -202,3 +202,20 @@ func TestRevertingABlockNeedsRollbacksInSevenFifteenthsOfTheStake(t *testing.T) 
 		})
 	}
 }
+
+// The schedule is that of TestKnownIssueValidatorThatMovesDuringAHaltConfirmsNoDisk, in a roster of 20.
+func TestValidatorsThatMoveDuringAHaltNeedOnlyASupermajority(t *testing.T) {
+	n := startOriginals(t, 20)
+	for _, node := range n.nodes[9:] {
+		node.stop()
+	}
+	n.nodes[0].isCopy = true
+	for _, index := range []int{0, 1, 2, 3, 0} {
+		n.runFor(slotLength)
+		takeBackups(n.nodes[index])()
+	}
+	for _, node := range n.nodes[9:18] {
+		node.start()
+	}
+	n.runToHeight(4, signer.SupermajorityWait+3*slotLength)
+}

@@ -33,6 +33,11 @@ type Resumption struct {
 	RemainingWait time.Duration `json:"remaining_wait_ns"`
 }
 
+// HasSupermajority reports whether only the end of the wait is missing. r may be nil.
+func (r *Resumption) HasSupermajority() bool {
+	return r != nil && r.AcceptsSupermajority && r.AnsweredStake >= r.RequiredStake
+}
+
 // GetResumption returns nil unless the disk waits for a confirmation that unchecked peers can give.
 func (s *Signer) GetResumption(now time.Time) *Resumption {
 	if s.isConfirmed || s.IsStale() || s.config.IsCopy {
@@ -44,7 +49,7 @@ func (s *Signer) GetResumption(now time.Time) *Resumption {
 		Missing: s.tip.Roster.Occupied().Subtract(answered), AcceptsSupermajority: s.acceptsSupermajority(),
 		AnsweredStake: s.sumOriginalStake(answered), RequiredStake: computeSupermajorityStake(s.tip.Roster),
 	}
-	if !s.supermajorityAt.IsZero() && resumption.AnsweredStake >= resumption.RequiredStake {
+	if !s.supermajorityAt.IsZero() && resumption.HasSupermajority() {
 		resumption.RemainingWait = max(0, s.supermajorityAt.Add(SupermajorityWait).Sub(now))
 	}
 	return resumption
