@@ -151,8 +151,6 @@ func (f *expiryFlag) checkLimits(role *optionalAPIFlags, proposal *office.Propos
 		return fmt.Errorf("the first approver passed the --known-block of block %d; pass it too if you know all instructions up to that block, or pass --api", proposal.KnownHeight)
 	case knownHeight != 0 && knownHeight != proposal.KnownHeight:
 		return fmt.Errorf("--known-block is %d, but the first approver signed block %d; pass it only if and as they did, or make a new proposal", knownHeight, proposal.KnownHeight)
-	case f.ValidFor == nil && proposal.ExpirySlot == 0: // Version 0.1.0 has no --valid-for.
-		return nil
 	}
 	// The first approver counted from the latest block if online, and otherwise from a clock.
 	validity := *cmp.Or(f.ValidFor, new(defaultValidity))
@@ -201,6 +199,10 @@ func (c *officeApproveCommand) Run(ctx context.Context) error {
 		proposal, err := office.ReadProposal(c.genesis, c.Proposal)
 		if err != nil {
 			return err
+		}
+		if proposal.IsObsolete() {
+			fmt.Fprint(standardOutput, proposal.Describe(c.genesis))
+			return office.ErrObsoleteProposal
 		}
 		if !proposal.IsPayoutApproval() {
 			if c.Rows+c.Total+c.Previous != "" {

@@ -11,7 +11,6 @@ import (
 	"os"
 
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/amount"
 	"github.com/bilvana/mixledger/internal/office"
 	"github.com/bilvana/mixledger/internal/office/payout"
@@ -96,6 +95,9 @@ func (c *payoutApproveCommand) Run(ctx context.Context) error {
 		proposal, err := office.ReadProposal(c.genesis, c.Proposal)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
+		}
+		if proposal != nil && proposal.IsObsolete() {
+			return fmt.Errorf("%s: %w", c.Proposal, office.ErrObsoleteProposal)
 		}
 		if proposal != nil && proposal.IsPayoutApproval() { // A later refusal describes the proposal.
 			if err := proposal.CheckStatement(statement); err != nil {
@@ -186,10 +188,7 @@ func (c *payoutApproveCommand) compareProposal(ctx context.Context, proposal *of
 		}
 		isCorrection = prepared.Replaces != nil
 	}
-	switch replaced := proposal.Replaces; {
-	case proposal.Kind != ledger.KindFundPayout:
-		action.Account = proposal.Account // Earlier kinds have no source.
-	case replaced != nil && action.Replaces == nil:
+	if replaced := proposal.Replaces; replaced != nil && action.Replaces == nil {
 		action.Account = *cmp.Or(replaced.Source, &action.Account)
 	}
 	hasOtherBase := action.Replaces != nil && !action.Replaces.Equal(proposal.Replaces) || isCorrection != (proposal.Replaces != nil)

@@ -107,6 +107,7 @@ type grantFlags struct {
 	QRDirectory string `name:"qr-directory" placeholder:"DIRECTORY" help:"Also write each grant as LINE-ACCOUNT.png."`
 	Out         string `placeholder:"FILE" help:"CSV or XLSX file to write; default: standard output."`
 	Encoding    string `placeholder:"NAME" help:"Encoding of a CSV file that is not UTF-8, such as windows-1256."`
+	Ignore      string `enum:",repeated-references" default:"" placeholder:"repeated-references" help:"Enrol every phone of a household that is on several lines."`
 	periodFlag
 	roleFlags
 	apiFlags
@@ -128,6 +129,9 @@ func (f *grantFlags) grantRequests(ctx context.Context, openAccounts bool) error
 	requests, err := office.ParseRequests([]byte(text), f.Encoding, period.Issuer)
 	if err != nil {
 		return err
+	}
+	if openAccounts && f.Ignore == "" {
+		requests.RefuseRepeatedReferences()
 	}
 	if f.QRDirectory != "" {
 		if err := os.MkdirAll(f.QRDirectory, 0o700); err != nil {

@@ -399,9 +399,9 @@ func TestPartlyRejectedApprovalOfFormat1IsReportedAsPartial(t *testing.T) {
 		if err != nil || !result.IsPartial || result.Outcomes[rowCount-1] != ledger.OutcomeConfirmed {
 			t.Fatalf("IsPartial is %t with the error %v, expected an approval of the last row", result.IsPartial, err)
 		}
-		requireError(t, errors.Join(result.Rejections...), "--api, --correct and --repeats")
+		requireError(t, errors.Join(result.Rejections...), ledger.OutcomeRepeatsEarlier.String())
 		_, err = office.RunPayout(t.Context(), run)
-		requireError(t, err, "--api, --correct and --repeats")
+		requireError(t, err, "not in the approved payout")
 		correction := NewPayoutAction("second", []uint32{0}, buildList(2, rowCount))
 		correction.SetRepeats([]string{"first"})
 		requireNoError(t, office.PrepareCorrection(t.Context(), &correction, true))

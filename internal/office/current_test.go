@@ -117,6 +117,19 @@ func TestReplayedBlocksAreNotCurrent(t *testing.T) {
 	})
 }
 
+// Nothing proves to a slow clock that the blocks are old, so the report says of which block it is true.
+func TestPayableRowNamesItsBlockAndTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		outcomes, err := reportFromReplayedBlocks(t, 30)
+		requireNoError(t, err)
+		for _, outcome := range outcomes {
+			if expected := "not paid as of block 4 (2000-01-01T00:05:40Z)"; outcome.Status != payout.StatusPayable || outcome.Reason != expected {
+				t.Errorf("outcome = %+v, expected a payable row that is %s", outcome, expected)
+			}
+		}
+	})
+}
+
 // The test network's slots equal its heights, so after a halt the office's clock is fast.
 func TestRunThatPaysARowNeedsNoCorrectClock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -1,7 +1,6 @@
 package office
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -9,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/office/api"
 )
 
 // The ledger cannot tell a KnownHeight that offline approvers saw from one that they mistyped or guessed. So they pass it
@@ -38,25 +36,12 @@ func ParseKnownBlock(genesis *chain.Genesis, text string) (uint64, error) {
 	return height, nil
 }
 
-// CheckRepeatsKnown refuses a proposal that names repeated payouts, unless it has a KnownHeight or an online approver, who
-// saw their approvals. The ledger would let such a name cover a first approval that executes after the signatures.
+// CheckRepeatsKnown refuses a proposal that names repeated payouts without a KnownHeight. Such a name could cover a
+// first approval that executes after the signatures.
 func (p *Proposal) CheckRepeatsKnown() error {
-	if len(p.listRepeats()) == 0 || p.KnownHeight != 0 || len(p.RoleProof) != 0 {
+	if len(p.listRepeats()) == 0 || p.KnownHeight != 0 {
 		return nil
 	}
 	return errors.New("an offline --repeats needs --known-block, or it could cover rows that the approvers have not seen; " +
 		"make a new proposal without --repeats if it only removes rows. Otherwise submit the named payouts first, and then make a new proposal, " + currentHeightRemedy)
-}
-
-// checkFormat3Repeats applies CheckRepeatsKnown to a proposal of 0.3.0, unless its last transaction, with id, has executed.
-func (o *Office) checkFormat3Repeats(ctx context.Context, proposal *Proposal, id chain.Hash) error {
-	refusal := proposal.CheckRepeatsKnown()
-	if refusal == nil || proposal.Format == proposalFormat {
-		return nil
-	}
-	records, err := o.Client.GetRecords(ctx, []chain.Hash{id})
-	if err := api.IgnoreIncomplete(err); err != nil || len(records) > 0 {
-		return err
-	}
-	return fmt.Errorf("this proposal of version 0.3.0 is not submitted: %w", refusal)
 }

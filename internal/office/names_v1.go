@@ -2,36 +2,11 @@ package office
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/office/api"
 	"github.com/bilvana/mixledger/internal/office/payout"
 )
-
-var errUnexecutedFormat1Proposal = errors.New("this proposal of version 0.1.0 has not executed completely, and later versions derive " +
-	"another ID from a payout name with an Arabic comma; if it is still due, sign it again in a new proposal file, with --api")
-
-// checkFormat1Proposal is checkFormat1Name for a submission. An approval that version 0.1.0 signed under an ID that later
-// versions derive differently passes only if transactions have executed, since the ledger cannot tell that it is superseded.
-func (o *Office) checkFormat1Proposal(ctx context.Context, proposal *Proposal, transactions []ledger.Transaction) error {
-	if proposal.Format != 1 || !proposal.IsPayoutApproval() || !payout.IsFormat1Name(proposal.PayoutName) {
-		return o.checkFormat1Name(ctx, proposal.Action)
-	}
-	var ids []chain.Hash
-	for _, transaction := range transactions {
-		ids = append(ids, transaction.ComputeID())
-	}
-	return o.confirmRefusal(ctx, func() error {
-		records, err := o.Client.GetRecords(ctx, ids)
-		if err := api.IgnoreIncomplete(err); err != nil || len(records) == len(ids) {
-			return err
-		}
-		return errUnexecutedFormat1Proposal
-	})
-}
 
 // checkFormat1Name refuses an approval that would give a name with an Arabic comma a payout under each of its two IDs.
 func (o *Office) checkFormat1Name(ctx context.Context, action Action) error {

@@ -46,7 +46,7 @@ func TestFormat1ProposalWithAnArabicCommaIsAcceptedOnlyIfExecuted(t *testing.T) 
 		office, proposal := connectFormat1Office(network, "registrar"), approveAction(t, network.Genesis, newFormat1Action(arabicCommaName))
 		proposal.Format = 1
 		_, err := office.SubmitProposal(t.Context(), proposal)
-		requireError(t, err, "sign it again")
+		requireErrorIs(t, err, ErrObsoleteProposal)
 		executeUnchecked(t, office, proposal)
 		_, err = office.SubmitProposal(t.Context(), proposal)
 		requireNoError(t, err)
@@ -66,22 +66,14 @@ func TestRegistrarSubmitsANameWithAnArabicComma(t *testing.T) {
 	requireNoError(t, submitAsRegistrar(arabicCommaName))
 }
 
-func TestHalfSignedFormat1ProposalWithAnArabicCommaIsRefused(t *testing.T) {
+func TestHalfSignedFormat1ProposalWithAnArabicCommaOpensButIsNotSigned(t *testing.T) {
 	genesis, _, _ := apitest.NewGenesis(5)
-	readAfterSecondApproval := func(name string) error {
-		stored, path := approveAction(t, genesis, newFormat1Action(name)), filepath.Join(t.TempDir(), "week.proposal")
-		stored.Format, stored.PayoutName, stored.Approvals = 1, name, stored.Approvals[:1]
-		requireNoError(t, stored.Write(path))
-		proposal, err := ReadProposal(genesis, path)
-		if err != nil {
-			return err
-		}
-		requireNoError(t, errors.Join(proposal.Approve(genesis, apitest.DeriveKey("approver-2")), proposal.Write(path)))
-		_, err = ReadProposal(genesis, path)
-		return err
-	}
-	requireNoError(t, readAfterSecondApproval(asciiCommaName))
-	requireError(t, readAfterSecondApproval(arabicCommaName), "sign it again")
+	stored, path := approveAction(t, genesis, newFormat1Action(arabicCommaName)), filepath.Join(t.TempDir(), "week.proposal")
+	stored.Format, stored.PayoutName, stored.Approvals = 1, arabicCommaName, stored.Approvals[:1]
+	requireNoError(t, stored.Write(path))
+	proposal, err := ReadProposal(genesis, path)
+	requireNoError(t, err)
+	requireErrorIs(t, proposal.Approve(genesis, apitest.DeriveKey("approver-2")), ErrObsoleteProposal)
 }
 
 func TestSupersededFormat1ProposalWithAnArabicCommaDoesNotExecute(t *testing.T) {
@@ -109,7 +101,7 @@ func TestKnownIssueLedgerApprovesANameWithAnArabicCommaUnderBothIDs(t *testing.T
 		superseded := approveAction(t, network.Genesis, newFormat1Action(arabicCommaName))
 		superseded.Format = 1
 		_, err := office.SubmitProposal(t.Context(), superseded)
-		requireError(t, err, "sign it again")
+		requireErrorIs(t, err, ErrObsoleteProposal)
 		executeUnchecked(t, office, superseded)
 		record, err := office.Client.GetPayout(t.Context(), payout.DeriveID(superseded.PayoutName))
 		requireNoError(t, err)

@@ -23,10 +23,6 @@ import (
 // ErrUnconfirmed reports that no outcome arrived within Office.Timeout.
 var ErrUnconfirmed = errors.New("unconfirmed: it may have executed, or may still; do not pay in another way, and repeat this command, which is safe")
 
-// errPartialRepeat explains an approval of format 1 of which only some transactions took effect.
-var errPartialRepeat = errors.New("the ledger rejected a part of this approval, because that part repeats rows of another payout; " +
-	"to pay it, approve the whole file under the same name with --api, --correct and --repeats")
-
 const (
 	// maxPendingBytes bounds what is submitted for one block: under half a second of a validator's home uplink.
 	maxPendingBytes = 1 << 20
@@ -252,12 +248,11 @@ func (o *Office) submitProposal(
 ) (Result, error) {
 	transactions, err := proposal.assembleTransactions()
 	if err == nil {
-		err = cmp.Or(o.CheckChain(ctx, proposal), o.checkOwnRole(ctx, proposal.Action), o.checkFormat1Proposal(ctx, proposal, transactions))
+		err = cmp.Or(o.CheckChain(ctx, proposal), o.checkOwnRole(ctx, proposal.Action), o.checkAdmissible(ctx, proposal, transactions))
 	}
 	if err == nil && proposal.Kind == ledger.KindFundPayout {
 		err = o.confirmRefusal(ctx, func() error {
-			id := transactions[len(transactions)-1].ComputeID()
-			return cmp.Or(o.checkFormat3Repeats(ctx, proposal, id), o.checkFunds(ctx, proposal.Action, id, accountKey))
+			return o.checkFunds(ctx, proposal.Action, transactions[len(transactions)-1].ComputeID(), accountKey)
 		})
 	}
 	if err != nil {
@@ -279,15 +274,30 @@ func (o *Office) submitProposal(
 		} else {
 			result.Rejections = append(result.Rejections, result.reversedRows...)
 		}
-		if slices.Contains(result.Outcomes, ledger.OutcomeRepeatsEarlier) {
-			result.Rejections = append(result.Rejections, errPartialRepeat)
-		}
 		if result.paidRemovals != nil {
 			result.Rejections = append(result.Rejections, result.paidRemovals)
 		}
 		result.IsPartial = proposal.IsPayoutApproval() && len(result.Rejections) > 0
 	}
 	return result, err
+}
+
+// checkAdmissible lets an obsolete proposal pass only if all its transactions have executed, so that it gets their outcome.
+func (o *Office) checkAdmissible(ctx context.Context, proposal *Proposal, transactions []ledger.Transaction) error {
+	if !proposal.IsObsolete() {
+		return o.checkFormat1Name(ctx, proposal.Action)
+	}
+	var ids []chain.Hash
+	for _, transaction := range transactions {
+		ids = append(ids, transaction.ComputeID())
+	}
+	return o.confirmRefusal(ctx, func() error {
+		records, err := o.Client.GetRecords(ctx, ids)
+		if api.IgnoreIncomplete(err) != nil || len(records) == len(ids) {
+			return api.IgnoreIncomplete(err)
+		}
+		return errors.Join(fmt.Errorf("%d of its %d transactions have executed: %w", len(records), len(ids), ErrObsoleteProposal), err)
+	})
 }
 
 // findWholeRejection returns the reason that applies to action rather than to one of its rows, if there is one.

@@ -157,6 +157,12 @@ func (p *Proposal) CheckExpiry(genesis *chain.Genesis, now time.Time) error {
 	return nil
 }
 
+// ErrObsoleteProposal refuses a proposal that IsObsolete.
+var ErrObsoleteProposal = errors.New("a proposal of version 0.3.0 or earlier is no longer signed or submitted; if it is still due, make a new one")
+
+// IsObsolete reports whether the proposal can only be read, since the ledger may not admit its transactions.
+func (p *Proposal) IsObsolete() bool { return p.Format < proposalFormat }
+
 // CheckApprover returns an error unless key may add an approval, according to RoleProof or else to genesis.
 func (p *Proposal) CheckApprover(genesis *chain.Genesis, key chain.Key) error {
 	roles, err := ledger.VerifyRoleProof(genesis, new(bls.Scheme), p.RoleProof)
@@ -164,6 +170,8 @@ func (p *Proposal) CheckApprover(genesis *chain.Genesis, key chain.Key) error {
 		return err
 	}
 	switch {
+	case p.IsObsolete():
+		return ErrObsoleteProposal
 	case p.hasApproval(key):
 		return fmt.Errorf("key %s has already approved this proposal; the two approvers must differ", key)
 	case p.IsApproved():
@@ -237,9 +245,6 @@ func DecodeProposal(genesis *chain.Genesis, data []byte) (*Proposal, error) {
 	}
 	if proposal.Format == 1 {
 		proposal.PayoutName = payout.ConvertFormat1Name(proposal.PayoutName)
-		if payout.IsFormat1Name(proposal.PayoutName) && !proposal.IsApproved() {
-			return nil, errUnexecutedFormat1Proposal
-		}
 	}
 	approvals, contents := proposal.Approvals, proposal.listUnsigned()
 	if err := errors.Join(checkAllFieldsSigned(contents[0]), proposal.checkPayoutRows()); err != nil {

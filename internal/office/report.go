@@ -145,5 +145,14 @@ func (o *Office) ReportPayout(ctx context.Context, name string, list *payout.Lis
 	if err != nil {
 		markUnknown(outcomes)
 	}
+	// A slow clock lets a validator pass off an old block as current, which only the block's time shows to the reader.
+	notPaid := fmt.Sprintf("not paid as of %v", record.Block)
+	for index := range outcomes {
+		if outcome := &outcomes[index]; outcome.Status == payout.StatusPayable && outcome.Reason == "" {
+			outcome.Reason = notPaid
+		} else if outcome.Status == payout.StatusPayable {
+			outcome.Reason = notPaid + ": " + outcome.Reason
+		}
+	}
 	return outcomes, record, err
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/crypto/token"
 	"github.com/bilvana/mixledger/internal/office/enrolment"
+	"github.com/bilvana/mixledger/internal/office/payout"
 	"github.com/bilvana/mixledger/internal/office/sheet"
 )
 
@@ -191,6 +192,36 @@ func (f *RequestFile) refuseSharedPhones() {
 		if applicant := &f.Applicants[index]; !applicant.isInvalid && otherLines[applicant.AccountKey] != 0 {
 			applicant.isInvalid, applicant.Refusal = true, fmt.Errorf("lines %d and %d come from the same phone, so both would get one account",
 				firstLines[applicant.AccountKey], otherLines[applicant.AccountKey])
+		}
+	}
+}
+
+// RefuseRepeatedReferences refuses every line of a household that occurs with two phones, since either may be the
+// wrong one. A household is a value in a column that payout.IsReferenceHeader accepts, or else all labels of a line.
+func (f *RequestFile) RefuseRepeatedReferences() {
+	headerIndex := f.findHeader()
+	if !f.hasLabels || headerIndex < 0 {
+		return
+	}
+	column := slices.IndexFunc(f.labels[headerIndex], payout.IsReferenceHeader)
+	households := make(map[string][]*Applicant)
+	for index := range f.Applicants {
+		applicant := &f.Applicants[index]
+		labels := f.labels[applicant.Line-1]
+		if column >= 0 {
+			labels = labels[min(column, len(labels)):min(column+1, len(labels))]
+		}
+		if reference := payout.NormalizeReference(strings.Join(labels, " ")); reference != "" && !applicant.isInvalid {
+			households[reference] = append(households[reference], applicant)
+		}
+	}
+	for reference, applicants := range households {
+		first := applicants[0]
+		otherIndex := slices.IndexFunc(applicants, func(other *Applicant) bool { return other.AccountKey != first.AccountKey })
+		for index := 0; otherIndex > 0 && index < len(applicants); index++ {
+			applicants[index].isInvalid, applicants[index].Refusal = true, fmt.Errorf(
+				"%q is in lines %d and %d with two phones, so one household would get two accounts; delete one line, or pass --ignore %s",
+				reference, first.Line, applicants[max(index, otherIndex)].Line, payout.KeyRepeatedReferences)
 		}
 	}
 }

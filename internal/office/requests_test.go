@@ -192,3 +192,23 @@ func TestReportWithAddedColumnsIsNotReplaced(t *testing.T) {
 		requireError(t, CheckReportPath(path), "never replaced")
 	}
 }
+
+func TestHouseholdWithTwoPhonesIsRefusedWithBothLines(t *testing.T) {
+	issuer, codes := newRequestCodes(t)
+	for input, expectedCount := range map[string]int{
+		"household,code\nHH-1,@0\nHH-2,@1\nhh-1 ,@2":                     2,
+		"name,Household ID,code\nAmal,7,@0\nOmar,8,@1\nAmal's son,7,@2":  2,
+		"name,village,code\nAmal,North,@0\nOmar,North,@1\nAmal,North,@2": 2,
+		"name,village,code\nAmal,North,@0\nOmar,North,@1\nAmal,South,@2": 0,
+		"household,code\nHH-1,@0\nHH-2,@1\nHH-1,@0":                      0,
+		"household,code\n,@0\nHH-2,@1\n,@2":                              0,
+		"code\n@0\n@1\n@2":                                               0,
+	} {
+		file, err := ParseRequests([]byte(codes.Replace(input)), "", issuer)
+		requireNoError(t, err)
+		file.RefuseRepeatedReferences()
+		if err := file.CheckRefusals(); strings.Count(fmt.Sprint(err), "in lines 2 and 4") != expectedCount || file.Applicants[1].Refusal != nil {
+			t.Errorf("%q gave %v, expected %d refusals that name the lines 2 and 4", input, err, expectedCount)
+		}
+	}
+}

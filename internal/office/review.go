@@ -54,7 +54,7 @@ func (o *Office) ReviewAction(ctx context.Context, action Action) (notes []strin
 		return nil, err
 	case action.changesSupply():
 		notes, err = o.reviewSupplyChange(ctx, action)
-	case action.IsPayoutApproval(): // An earlier kind names no payout, so any repetition needs a new proposal.
+	case action.IsPayoutApproval():
 		notes, err = o.reviewRepeats(ctx, action)
 		notes = append(o.reviewCorrection(action, record), notes...)
 		if api.IgnoreIncomplete(err) == nil {

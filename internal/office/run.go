@@ -75,7 +75,7 @@ func (o *Office) RunPayout(ctx context.Context, run PayoutRun) ([]payout.Outcome
 	}
 	runner := &payoutRunner{Office: o, PayoutRun: run, rejections: make(map[int]ledger.Outcome)}
 	if err := o.confirmRefusal(ctx, func() error { return runner.planRun(ctx) }); err != nil {
-		return nil, errors.Join(err, approval.explainOmissions(runner.outcomes))
+		return nil, errors.Join(err, approval.paidRemovals)
 	}
 	err := runner.payQueuedRows(ctx)
 	if err == nil {
@@ -86,16 +86,7 @@ func (o *Office) RunPayout(ctx context.Context, run PayoutRun) ([]payout.Outcome
 	} else if err != nil {
 		markUnknown(runner.outcomes)
 	}
-	return runner.outcomes, errors.Join(approval.explainOmissions(runner.outcomes), err)
-}
-
-// explainOmissions returns the parts of an approval that did not take effect, and that outcomes alone do not explain.
-func (r Result) explainOmissions(outcomes []payout.Outcome) error {
-	isMismatch := func(outcome payout.Outcome) bool { return outcome.Status == payout.StatusMismatch }
-	if slices.Contains(r.Outcomes, ledger.OutcomeRepeatsEarlier) && slices.ContainsFunc(outcomes, isMismatch) {
-		return errors.Join(r.paidRemovals, errPartialRepeat)
-	}
-	return r.paidRemovals
+	return runner.outcomes, errors.Join(approval.paidRemovals, err)
 }
 
 func (r *payoutRunner) payQueuedRows(ctx context.Context) error {

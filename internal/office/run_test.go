@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -113,7 +114,7 @@ func TestUnknownAndFrozenRecipientsAreRejectedWithTheReason(t *testing.T) {
 		report, _, reportError := office.ReportPayout(t.Context(), run.Name, run.List)
 		requireNoError(t, errors.Join(runError, reportError))
 		for index, reason := range []string{"", ledger.OutcomeRecipientFrozen.String(), "unknown account; once it exists, a correction must add this row"} {
-			if outcomes[index].Reason != reason || report[index].Reason != reason || outcomes[index].IsPaid() != (index == 0) || report[index].IsPaid() != (index == 0) {
+			if outcomes[index].Reason != reason || !strings.HasSuffix(report[index].Reason, reason) || outcomes[index].IsPaid() != (index == 0) || report[index].IsPaid() != (index == 0) {
 				t.Errorf("row %d: run gave %+v and the report %+v; expected the reason %q", index, outcomes[index], report[index], reason)
 			}
 		}

@@ -1,14 +1,12 @@
 package state
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
 
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
@@ -266,15 +264,10 @@ func TestDelayedCorrectionDoesNotRestoreAnEarlierSource(t *testing.T) {
 }
 
 // Only the validators' answers keep the registrar from enrolling such a key, and nothing proves that they are complete.
-func TestKnownIssueKeyReplacedInFormat1GetsAnAccountAgain(t *testing.T) {
+func TestLimitKeyReplacedInFormat1GetsAnAccountAgain(t *testing.T) {
 	f := newFormatFixture(t, chain.Format1, 1, 0)
 	keys := [][32]byte{derivePublicKey(0), derivePublicKey(9)}
 	f.requireOutcomes(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindReplaceKey, Keys: keys}), ledger.OutcomeConfirmed)
 	f.setParent(1, chain.Protocol{})
-	var violation error
-	executed := f.commitBlock(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindEnrol, Keys: keys[:1]}))
-	if outcome := executed[0].Outcomes[0]; outcome != ledger.OutcomeRetiredKey {
-		violation = fmt.Errorf("outcome is %q, expected %q", outcome, ledger.OutcomeRetiredKey)
-	}
-	knownissue.ExpectFailure(t, violation)
+	f.requireOutcomes(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindEnrol, Keys: keys[:1]}), ledger.OutcomeConfirmed)
 }

@@ -20,12 +20,12 @@ func (f *fixture) findConfirmation(transactions ...ledger.Transaction) error {
 	return nil
 }
 
-func TestKnownIssuePayerOfAnUnfundedPayoutSendsASupersededRowAlone(t *testing.T) {
+func TestLimitPayerOfAnUnfundedPayoutSendsASupersededRowAlone(t *testing.T) {
 	f := newFormatFixture(t, chain.Format2, 4, 100)
 	f.commitBlock(f.signOldApproval(ledger.KindRevisePayout, "week", buildRows(2, 6)))
 	f.setParent(1000, chain.Protocol{})
 	f.requireOutcomes(f.signRelease("week", 0, 2, 6), ledger.OutcomeConfirmed)
-	knownissue.ExpectFailure(t, f.findConfirmation(f.signPayment(0, buildRows(2, 60)...)))
+	f.requireOutcomes(f.signPayment(0, buildRows(2, 60)...), ledger.OutcomeConfirmed)
 }
 
 // findDoublePayment pays row under the payout with firstName, and returns an error if secondName then pays it too.
@@ -35,9 +35,11 @@ func (f *fixture) findDoublePayment(firstName, secondName string, row ...uint64)
 }
 
 // TestFileThatFormat3DeletedIsRecognised has the same steps with the whole file.
-func TestKnownIssueRowsThatFormat3DeletedAreForgotten(t *testing.T) {
+func TestLimitRowsThatFormat3DeletedAreForgotten(t *testing.T) {
 	f, rows := startWithDeletedPayout(t)
-	knownissue.ExpectFailure(t, f.findConfirmation(f.signApproval(approval{name: "final", payers: []uint32{0}, rows: rows[:1]})...))
+	if f.findConfirmation(f.signApproval(approval{name: "final", payers: []uint32{0}, rows: rows[:1]})...) == nil {
+		t.Error("a part of the deleted file is recognised")
+	}
 }
 
 // TestNameCoversNoPayoutThatIsApprovedAfterTheKnownHeight has the same steps with a known height. Only 0.3.0 signs
@@ -47,16 +49,12 @@ func TestKnownIssueOfflineNameCoversAFirstApprovalThatItsSignersDidNotSee(t *tes
 }
 
 // The blocks are those of TestStepBackAfterALongHaltRevivesNoProposal, but here the jump is wrong and the last slot is right.
-func TestKnownIssueBriefJumpForwardVoidsAProposal(t *testing.T) {
+func TestLimitBriefJumpForwardVoidsAProposal(t *testing.T) {
 	f := newFixture(t, 1, 0)
 	f.commitInSlots(9000)
 	open := f.signOnline(buildIssue(1, 9020))
 	f.commitInSlots(200_001, 200_002, 200_003, 9004)
-	var violation error
 	for _, transaction := range []ledger.Transaction{open, f.signUnsigned(buildIssue(2, 9020))} {
-		if outcome := f.commitBlock(transaction)[0].Outcomes[0]; outcome != ledger.OutcomeConfirmed {
-			violation = fmt.Errorf("outcome is %q, expected %q", outcome, ledger.OutcomeConfirmed)
-		}
+		f.requireOutcomes(transaction, ledger.OutcomeExpired)
 	}
-	knownissue.ExpectFailure(t, violation)
 }

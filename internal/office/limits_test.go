@@ -8,10 +8,8 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/crypto/token"
-	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/office/api/apitest"
-	"github.com/bilvana/mixledger/internal/office/payout"
 )
 
 func TestLimitPeriodFileOfARevokedRegistrarStaysValid(t *testing.T) {
@@ -22,16 +20,5 @@ func TestLimitPeriodFileOfARevokedRegistrarStaysValid(t *testing.T) {
 		requireNoError(t, errors.Join(err, submitAction(t, connectOffice(network, "payer"), revocation)))
 		_, err = network.State.GetSystem().Roles.FindTokenAuthority(issuer.Certificate())
 		requireNoError(t, err)
-	})
-}
-
-// StatusPayable states that no money had moved when the command began.
-func TestKnownIssueReplayedBlocksAreCurrentByASlowClock(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var violation error
-		if outcomes, _ := reportFromReplayedBlocks(t, 30); outcomes[0].Status == payout.StatusPayable {
-			violation = errors.New("a paid row is reported as payable")
-		}
-		knownissue.ExpectFailure(t, violation)
 	})
 }
