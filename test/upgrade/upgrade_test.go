@@ -259,9 +259,8 @@ func upgradeUnderLoad(t *testing.T, s *site, old release) {
 	s.runCommand("wallet pay %s 12.50 --id early --wallet dia", p.accounts["ada"])
 	_, _ = s.tryCommand("wallet pay-list week.csv --payout week --id week --wallet dia") // The ledger skips the paid row.
 	p.recordPayment("dia", "cem", "week", 20_00)
-	if old.format < chain.Format3 { // The earlier issues left no amounts, so this one must be signed again.
-		s.runCommand("office approve open.proposal --key second.key --yes")
-		s.requireRefusal("whose amount the ledger did not keep", "office submit open.proposal --key registrar.key")
+	if old.format < chain.Format4 { // The proposal opens, and must be made again.
+		s.requireRefusal("make a new one", "office approve open.proposal --key second.key --yes")
 		s.runCommand("office issue %s 5 --proposal renewed.proposal --key first.key --yes", p.accounts["cem"])
 		s.executeProposal("renewed.proposal")
 	} else {
