@@ -37,7 +37,7 @@ func TestProposalOfAnEarlierFormatOpensAndIsReportedButNeverSubmitted(t *testing
 			executeUnchecked(t, office, run.Proposal)
 			_, err = office.RunPayout(t.Context(), run)
 			requireNoError(t, err)
-			requireBalance(t, network, 2, 2*rowAmount)
+			requireBalance(t, network, 2, rowAmount)
 		})
 	}
 }
