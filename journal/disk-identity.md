@@ -26,7 +26,7 @@ identity makes the directory *unchecked*, and the status gives the reason. An un
 The ioctl now has an argument of the right size, and only those types get it.
 
 **A directory without origin files is a copy.** That deleted the guesses, and costs the operators of 0.3.0 or earlier one flag at the upgrade. The tests of the guesses
-(16, of which five were known issues) played restores that differed only in file times. `TestDirectoryWithoutOriginFilesIsACopyUntilItIsRecorded` replaces them, since no time is read any more, and
+(13, of which four were known issues) played restores that differed only in file times. `TestDirectoryWithoutOriginFilesIsACopyUntilItIsRecorded` replaces them, since no time is read any more, and
 `TestEndToEndBackupOfAReleaseIsACopy` restores a backup of each release on real processes.
 
 ## Volatile storage
@@ -50,9 +50,15 @@ One comparison of `program_format` replaces three guesses about an old validator
 
 | deleted test | replacement |
 |---|---|
+| `TestArchiveOfAnEarlierReleaseIsACopy`, `TestCopyOfAnEarlierReleaseWithNewTimesIsDetected`, `TestBackupOfAnEarlierReleaseThatIsRestoredInPlaceIsDetected`, `TestRefreshedBackupOfAnEarlierReleaseIsACopy`, `TestRefreshedBackupOfTheDataDirectoryAloneIsACopy`, `TestNewTimesOfTheSigningFilesAloneMarkACopy`, `TestKnownIssueCopyOfAnEarlierReleaseUnderASlowClock…`, `TestKnownIssueIncrementalBackup…` | The two tests above: each of those directories lacks origin files |
+| `TestStartAndUpgradeOfAnEarlierDirectoryMarkNoCopy`, `TestNewOrAppendedLogMarksNoCopy`, `TestLastSlotOfEachReleaseIsRead`, `TestKnownIssueOriginalWithAnOverwrittenKeyFile…`, `TestKnownIssueOriginalWithAKilledStart…` | The same two: such an original is now a copy by rule, until it is recorded |
+| `TestRestoreIsDetectedByBirthTimesOrGenerations`, `TestKnownIssueRestoreWithoutBirthTimesIsNotDetected` | `TestRestoreIsDetectedByBirthTimesOrGenerationsAndOtherwiseUnchecked` |
+| `TestKeysOfAnEarlierInitAreACopyOnceTheChainHasStarted`, `TestKeysOfAnEarlierInitOverANewInitAreACopy` | `TestKeysOfAnEarlierInitAreInstalledOnlyBeforeTheStart`, `TestUnusedMarkerDoesNotCoverRestoredKeys`: such keys are now refused |
 | `TestUpgradeWithoutAnIntactThirdIsRefused` | `TestUpgradeWithoutAnIntactThirdDoesNotComplete`: the same disks; the refusal only kept the way back open |
 | `TestValidatorOfAnEarlierFormatSendsNoTrailer`, `TestMessagesWithoutATrailer…`, `TestEndToEndEarlierDirectoryGetsItsOriginFilesOnlyAtTheApproval` | `TestEndToEndValidatorsAreUpgradedOneByOne`: one new validator beside three old ones, and then a second |
 | `TestRestoredFileTimesMarkACopyOnlyBeforeTheApproval`, `TestEndToEndOriginFilesOfAnAbandonedUpgradeHideNoRestore`, `TestKnownIssueBackupOfAnUnfinishedRestart…` | None for the return to an old binary, which is unsupported; the restore is in the tests above |
 | `TestStaleStateKeepsItsReleasesFormat…`, `TestNothingIsDeletedBeforeTheUpgrade` | None: they asserted only that an old binary could read the files |
+
+`TestOperatorsResumeAChainOfAnEarlierFormatAfterAFork` expected that refusal too, and now expects the halt.
 
 Kept, because it reads stored data: the signing states of formats 1 and 2, `restart.bin` of 0.2.0, the candidates of format 1, and the API's search for keys that format 1 replaced.

@@ -225,9 +225,12 @@ func upgradeUnderLoad(t *testing.T, s *site, old release) {
 	s.installRelease(getCurrentExecutable)
 	s.startProcesses("node %s", "a", "b", "c")
 	s.startWallets(wallets...)
-	s.waitForStatus("the wait for the upgrade", func(status node.Status) bool { return strings.Contains(status.Problem, "waiting for the upgrade") }, "a", "b", "c")
+	s.waitForStatus("the catch-up", func(status node.Status) bool { return status.Replica.CaughtUp }, "a", "b", "c")
 	description := s.runCommand("restart show a")
-	s.requireText(description, fmt.Sprintf("-> %d", chain.CurrentFormat))
+	if old.format < chain.CurrentFormat {
+		s.requireText(s.runCommand("status a"), "waiting for the upgrade")
+		s.requireText(description, fmt.Sprintf("-> %d", chain.CurrentFormat))
+	}
 	s.approveRestart("a", "c")
 	s.killProcesses("c")
 	if old.format < chain.Format3 { // Later releases know the restart rounds.
@@ -236,6 +239,9 @@ func upgradeUnderLoad(t *testing.T, s *site, old release) {
 		s.installRelease(getCurrentExecutable)
 	}
 	s.startProcesses("node %s", "c")
+	if !old.hasOriginFiles() { // The statement that a copy is current ends with the process.
+		s.approveRestart("c")
+	}
 	s.approveRestart("b")
 	s.startProcesses("node %s", "d")
 	s.waitForStatus("the current format", isUpgraded, validatorNames...)
@@ -253,9 +259,8 @@ func upgradeUnderLoad(t *testing.T, s *site, old release) {
 	s.runCommand("wallet pay %s 12.50 --id early --wallet dia", p.accounts["ada"])
 	_, _ = s.tryCommand("wallet pay-list week.csv --payout week --id week --wallet dia") // The ledger skips the paid row.
 	p.recordPayment("dia", "cem", "week", 20_00)
-	if old.format < chain.Format3 { // The earlier issues left no amounts, so this one must be signed again.
-		s.runCommand("office approve open.proposal --key second.key --yes")
-		s.requireRefusal("whose amount the ledger did not keep", "office submit open.proposal --key registrar.key")
+	if old.format < chain.Format4 { // The proposal opens, and must be made again.
+		s.requireRefusal("make a new one", "office approve open.proposal --key second.key --yes")
 		s.runCommand("office issue %s 5 --proposal renewed.proposal --key first.key --yes", p.accounts["cem"])
 		s.executeProposal("renewed.proposal")
 	} else {
@@ -299,7 +304,11 @@ func TestEndToEndLocalNetworkOfAReleaseContinues(t *testing.T) {
 
 func TestEndToEndLocalNetworkContinuesThroughEveryRelease(t *testing.T) {
 	t.Parallel()
-	newSite(t, releases[0].getExecutable).continueLocalNetwork(releases[0].getExecutable, releases[1].getExecutable, releases[2].getExecutable)
+	var executables []func() (string, error)
+	for _, old := range releases {
+		executables = append(executables, old.getExecutable)
+	}
+	newSite(t, executables[0]).continueLocalNetwork(executables...)
 }
 
 // continueLocalNetwork makes one payment with each of the earlier executables, and one with the current one.
