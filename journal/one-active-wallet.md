@@ -57,12 +57,14 @@ format 5 is therefore void, and any proof from such a block that lacks it shows 
 - **W5. Since.** `UnknownEnd` is the index after the last entry that the wallet did not sign. Each order stores the index from which
   another wallet may have paid it. That is the accounted count at its entry for a new random key, for a sale that is newer than the last
   unknown entry, and for any key once the user has confirmed that no old ID will be reused. Otherwise it is 0. A transaction carries
-  that as `Since`, unless it is at least `UnknownEnd` and the wallet is active and has accounted for a proof of format 5. So the ledger,
+  that as `Since`, unless it is at least `UnknownEnd` and the wallet is active and has accounted for a proof of format 5. Until that proof
+  it carries at least its accounted count. So the ledger,
   which knows what it has forgotten, decides. The wallet refuses a single payment at once when it knows that outcome.
 - **W6. Latest list.** A list under a new name that pays an account of the latest list is refused until the user says that it is a new
   list, or that it continues that one. A wallet with unknown entries first takes over, and reads back until it has that list or has
   passed 192 entries without one; it then asks in any case. A continued list takes the ID that was read, and `Since` = 0, so the ledger
-  decides about the rows that were not read. A list without that answer is signed only after an accounted proof since the store was
+  decides about the rows that were not read. A list of an earlier format has no records, so it can be continued only if it was read to
+  its start. A list without that answer is signed only after an accounted proof since the store was
   opened, so a stale copy stops first.
 - **W7. Partial lists.** A wallet that knows any outcome of a list marks its further parts as continuations, so the ledger does not
   take them for the whole list. It sends no rows that would raise what it knows the list to have paid a

@@ -3,6 +3,7 @@ package phonenet
 import (
 	"bytes"
 	"crypto/ed25519"
+	"math"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
@@ -28,7 +29,10 @@ func (n *Network) ReplaceKey(account uint32, seed [32]byte) {
 		return key
 	}
 	key := ledger.GetPublicKey(ed25519.NewKeyFromSeed(seed[:]))
-	contents := ledger.UnsignedTransaction{Kind: ledger.KindReplaceKey, Account: account, Keys: [][32]byte{getKey(), key}}
+	n.WaitUntil("the first block", time.Minute, func() bool { return n.State.GetSummary().Height > 0 })
+	contents := ledger.UnsignedTransaction{
+		Kind: ledger.KindReplaceKey, Account: account, Keys: [][32]byte{getKey(), key}, ExpirySlot: math.MaxUint32, KnownHeight: 1,
+	}
 	transaction, err := contents.Sign(n.Chain.Genesis.ID(), approvers...)
 	n.Require(err)
 	n.Update(func() {

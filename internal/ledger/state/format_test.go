@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -271,4 +272,30 @@ func FuzzAccountText(f *testing.F) {
 			requireEqualBytes(t, []byte(ledger.FormatAccount(account)), digits)
 		}
 	})
+}
+
+// The set holds what the office's commands sign.
+func TestFormat5AdmitsOnlyTheCurrentOfficeKinds(t *testing.T) {
+	expected := []byte{16, 27, 33, 34, 39, 50, 51, 59, 89, 90, 91, 97, 98, 100, 103, 114, 117, 123}
+	f, row := newOfficeFixture(t, 2, 100), buildRows(1, 1)
+	var admitted []byte
+	for kind := ledger.KindEnrol; kind <= ledger.KindFundPayout; kind++ {
+		for fields := range uint64(32) {
+			contents := ledger.UnsignedTransaction{
+				Kind: kind, ExpirySlot: fields & 1, RepeatSlot: fields >> 1 & 1, KnownHeight: fields >> 2 & 1, BindsSigner: fields&8 != 0,
+				Outputs: row, Payers: []uint32{0}, Keys: make([][32]byte, 2), RoleChanges: []ledger.RoleChange{{Role: ledger.RoleAuditor}},
+				Revision: &ledger.Revision{TransactionCount: 1, BaseSalt: [8]byte{byte(fields >> 4)}},
+			}
+			keys := approverKeys
+			if kind.CountSigners() == 1 {
+				keys = []ed25519.PrivateKey{registrarKey}
+			}
+			if transaction, err := contents.Sign(f.genesis.ID(), keys...); err == nil && f.checkTransactions(transaction).Len() == 1 {
+				admitted = append(admitted, transaction[0])
+			}
+		}
+	}
+	if slices.Sort(admitted); !slices.Equal(slices.Compact(admitted), expected) {
+		t.Errorf("the admitted first bytes are %d, expected %d", admitted, expected)
+	}
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
@@ -44,8 +43,8 @@ func TestLimitRowsThatFormat3DeletedAreForgotten(t *testing.T) {
 
 // TestNameCoversNoPayoutThatIsApprovedAfterTheKnownHeight has the same steps with a known height. Only 0.3.0 signs
 // a name without one offline.
-func TestKnownIssueOfflineNameCoversAFirstApprovalThatItsSignersDidNotSee(t *testing.T) {
-	knownissue.ExpectFailure(t, repeatUnseenFirstApproval(t, true))
+func TestOfflineNameCoversNoFirstApprovalThatItsSignersDidNotSee(t *testing.T) {
+	requireNoError(t, repeatUnseenFirstApproval(t, true))
 }
 
 // The blocks are those of TestStepBackAfterALongHaltRevivesNoProposal, but here the jump is wrong and the last slot is right.
