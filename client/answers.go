@@ -28,6 +28,18 @@ func (h *certifiedHeader) encode() []byte {
 	return wire.AppendList(h.proof.Append(nil), h.transitions)
 }
 
+// isCurrentFormat reports whether the block is of format 5 or later, which admits no transaction of an earlier release.
+func (h *certifiedHeader) isCurrentFormat(genesis *chain.Genesis) bool {
+	header := &h.proof.Header
+	startsFormat := func(transition chain.Transition) bool {
+		change := &transition.Change
+		return change.RestartHeight > 0 && change.Format >= chain.Format5 && transition.Proof.Header.Height < header.Height
+	}
+	// The header certifies only the changes that lead to its roster.
+	certified := h.transitions[:min(uint64(len(h.transitions)), uint64(header.RosterEpoch))]
+	return genesis.Format >= chain.Format5 || slices.ContainsFunc(certified, startsFormat)
+}
+
 // readCertifiedHeader reads the result of encode, and does not verify it.
 func readCertifiedHeader(reader *wire.Reader) certifiedHeader {
 	header := certifiedHeader{proof: chain.ReadBlockProof(reader)}
@@ -135,7 +147,7 @@ func (w *wallet) handleConfirmation(sent *sentRequest, data []byte) error {
 	}
 	w.awaitHeader(sent.packet, confirmation.Proof.Height, func(header certifiedHeader) error {
 		proven, isComplete, err := w.applyConfirmation(sent.packet, header, confirmation)
-		if err == nil && !isComplete && w.hasUnresolved(sent, confirmation) {
+		if err == nil && !isComplete && (w.book.IsReplaced || w.hasUnresolved(sent, confirmation)) {
 			// The owner's pages disclose what a confirmation leaves opaque.
 			proven.page = ledger.Page{Start: proven.proof.Sent}
 			w.startScan(proven)
@@ -219,7 +231,7 @@ func (w *wallet) handleQueryAnswer(sent *sentRequest, data []byte) error {
 func (w *wallet) applyPage(packet uint64, page *ledger.Page) {
 	w.applyReceivedPage(packet, page)
 	w.advanceScan(packet, page)
-	w.applyUnreadPage(packet, page)
+	w.advanceListReading(page, nil)
 }
 
 // applyQueryAnswer verifies an answer that has a statement and applies it. packet is 0 for a code.
@@ -251,6 +263,9 @@ func (w *wallet) applyQueryAnswer(packet uint64, header certifiedHeader, answer 
 	if !w.applySentPage(packet, proven, isNew) {
 		w.startScan(proven)
 	}
+	if isNew && w.failure == nil {
+		w.advanceListReading(&proven.page, &statement.Sent)
+	}
 	return w.failure
 }
 
@@ -273,10 +288,9 @@ func (w *wallet) applyStatement(packet uint64, header certifiedHeader, statement
 		Time: w.config.Network.genesis.GetSlotStart(slot), IncomingTime: account.Balance.IncomingTime,
 	}
 	account.BalanceSentCount, account.Reading.IsActive = statement.Sent.Count, true
-	windowBlockCount := uint64(RepeatWindow / w.config.Network.genesis.Parameters.BlockInterval)
-	w.book.RerunHeight = statement.Height - min(statement.Height, windowBlockCount)
 	w.advanceQueries(packet, statement, account.Balance.Time)
 	if !w.book.Synchronized {
 		w.book.Synchronize(packet, statement)
+		account.NeedsLatestList = statement.Sent.Count > 0 || w.book.IsTakingOver()
 	}
 }

@@ -1,9 +1,9 @@
 package client
 
 import (
+	"bytes"
 	"encoding/hex"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -17,8 +17,7 @@ var ErrUnreadableReply = fmt.Errorf("%w: the reply is unreadable; have a new bal
 // SignCode signs order, which has one output, and returns it with Payment.Code for another phone to carry.
 // It needs no network, and this phone does not send the payment. saleID is Sale.ID, or empty if there is no
 // sale. Repeating an order returns the existing payment, with a new code if it had NeedsCode, so use the sale's ID as
-// the key. If the wallet has not read all transactions of other copies, the result can be StatusHeld, or
-// ErrNotSynchronized for a few slots.
+// the key. It returns ErrNotSynchronized once 64 codes have no proven outcome.
 //
 // Whoever has a code can make its order execute, once, until the status is final. A code becomes void when another
 // transaction takes its sequence number, or one executes that was signed ledger.WindowSize (64) transactions later.
@@ -35,25 +34,19 @@ func (c *Client) SignCode(order Order, saleID string) (Payment, error) {
 	if saleID != "" && len(order.PayoutID) > 0 {
 		return Payment{}, fmt.Errorf("%w: a row of a payout cannot pay a sale", ErrInvalidPayment)
 	}
-	if err := order.validate(); err != nil {
-		return Payment{}, err
-	}
 	w.mutex.Lock()
 	defer w.unlock()
-	existing, err := w.findOrder(order)
+	existing, added, err := w.prepareAttempt(order, false)
 	switch {
 	case err != nil:
 		return Payment{}, err
-	case existing == nil && (!w.book.Synchronized || (!order.IsKeyNew || order.MayBeRerun) && w.isAboutToReadUnread(saleID)):
-		return Payment{}, ErrNotSynchronized
-	case existing == nil:
-		added := w.newOrder(order)
-		added.IsCarried, added.SaleID = true, saleID
-		w.book.AddOrder(added)
-		w.book.SignCode(added)
-		return w.commitOrder(added)
-	case existing.SaleID != saleID && (!existing.IsFinal() || existing.SaleID != "" && saleID != ""):
+	case existing != nil && existing.SaleID != saleID && (!existing.IsFinal() || existing.SaleID != "" && saleID != ""):
 		return Payment{}, ErrKeyReused
+	case added != nil && !w.book.CanSignCode(added.Order):
+		return Payment{}, ErrNotSynchronized
+	case added != nil:
+		added.IsCarried, added.SaleID = true, saleID
+		return w.commitAttempt(added)
 	}
 	if err := w.renewCode(existing); err != nil {
 		return Payment{}, err
@@ -66,7 +59,7 @@ func (c *Client) SignCode(order Order, saleID string) (Payment, error) {
 
 // renewCode signs and stores a new code if the order's last one is void, unless a proof must come first.
 func (w *wallet) renewCode(order *orderbook.Order) error {
-	if order.NeedsCode() && (order.ComparisonEnd == 0 || !w.isAboutToReadUnread(order.SaleID)) {
+	if order.NeedsCode() {
 		w.book.SignCode(order)
 	}
 	return w.commit()
@@ -77,8 +70,8 @@ func (w *wallet) renewCode(order *orderbook.Order) error {
 func (c *Client) SignCancelCode(key string) (code string, err error) {
 	w := c.wallet
 	_, err = w.changePayment(key, func(target *orderbook.Order) error {
-		if len(target.Rows) > 1 {
-			return fmt.Errorf("%w: a code has 1 output, and the payment has %d", ErrInvalidPayment, len(target.Rows))
+		if rowCount := len(target.ListOutputs()); rowCount > 1 {
+			return fmt.Errorf("%w: a code has 1 output, and the payment has %d", ErrInvalidPayment, rowCount)
 		}
 		if target.IsFinal() {
 			return ErrAlreadyFinal
@@ -91,7 +84,7 @@ func (c *Client) SignCancelCode(key string) (code string, err error) {
 	if err != nil {
 		return "", err
 	} else if code == "" {
-		return "", fmt.Errorf("%w: the payment is held, shares a transaction or waits for a proof", ErrNotSynchronized)
+		return "", fmt.Errorf("%w: the payment was held, shares a transaction or waits for a proof", ErrNotSynchronized)
 	}
 	return code, nil
 }
@@ -102,7 +95,7 @@ func (c *Client) SignBalanceCode() (string, error) {
 }
 
 // SignHistoryCode is SignBalanceCode for the next page that the wallet lacks: of old outcomes, of the incoming
-// payments after RequestIncoming, or of other copies' payments. It returns nothing if there is none.
+// payments after RequestIncoming, or of the latest list after ErrReadingHistory. It returns nothing if there is none.
 func (c *Client) SignHistoryCode() (string, error) {
 	return c.wallet.signQueryCode(func() *ledger.Query {
 		c.wallet.expireQueries()
@@ -125,9 +118,9 @@ func (w *wallet) signQueryCode(getQuery func() *ledger.Query) (string, error) {
 }
 
 // AcceptReceiptCode verifies Carried.ReceiptCode against genesis, without the network, and applies it. It
-// returns the payment. That is final, unless the code was void: it then has a new Code, NeedsCode or StatusHeld.
-// If another copy's code has paid the order, it is confirmed with ReasonAlreadyPaid.
-// For the reply to a query it returns the zero Payment, and GetBalance has the result.
+// returns the payment. That is final, unless the code was void: it then has a new Code or NeedsCode.
+// For the reply to a query or a takeover it returns the zero Payment, and GetBalance has the result. If the code shows
+// that the wallet is replaced, and not the payment's outcome, it returns ErrReplaced.
 func (c *Client) AcceptReceiptCode(code string) (Payment, error) {
 	w := c.wallet
 	reader, isBalance, err := w.config.Network.decodeCode(code, ReceiptCodePrefix, BalanceReplyPrefix)
@@ -144,31 +137,34 @@ func (c *Client) AcceptReceiptCode(code string) (Payment, error) {
 		return Payment{}, w.applyAndCommit(0, func() error { return w.applyBalanceReply(header, reader.Rest()) })
 	}
 	transaction := ledger.Transaction(reader.Sized(orderbook.PacketCapacity))
-	target := w.findCodePayment(transaction)
-	if target == nil {
+	contents, _ := transaction.Decode() // An invalid one matches nothing.
+	target := w.findCodePayment(transaction, &contents)
+	if contents.Account != w.book.Number || target == nil && contents.Kind != ledger.KindCancel {
 		return Payment{}, ErrUnknownPayment
 	}
 	confirmation, err := ledger.DecodeConfirmation(reader.Rest(), w.book.Number, []ledger.Transaction{transaction})
 	if err != nil || confirmation.Proof == nil {
 		return Payment{}, fmt.Errorf("%w: receipt code has no confirmation", ErrInvalidCode)
 	}
+	if !w.book.Synchronized {
+		return Payment{}, ErrNotSynchronized
+	}
 	confirmation.Proof.Height = header.proof.Header.Height
 	err = w.applyAndCommit(0, func() error {
 		_, _, err := w.applyConfirmation(0, header, confirmation)
-		if err == nil && w.hasSamePart(target, transaction) { // The code may be that of another copy.
-			proofTime := w.config.Network.genesis.GetSlotStart(header.proof.Header.Slot)
-			w.book.AdoptPaidCode(target, transaction, &confirmation.Page, proofTime)
-		}
 		return err
 	})
-	if err != nil {
+	switch isUnsettled := w.book.IsUnsettled(contents.Sequence); {
+	case err != nil:
 		return Payment{}, err
-	}
-	if contents, _ := transaction.Decode(); w.book.IsUnsettled(contents.Sequence) {
-		if len(confirmation.Page.Sent) == 0 && confirmation.Proof.Sent.Count > w.book.Base.Count {
-			return Payment{}, fmt.Errorf("%w: the receipt code needs the outcomes of earlier codes", ErrNotSynchronized)
-		}
+	case w.book.IsReplaced && (target == nil || !target.IsFinal()):
+		return Payment{}, ErrReplaced
+	case isUnsettled && len(confirmation.Page.Sent) == 0 && confirmation.Proof.Sent.Count > w.book.Base.Count:
+		return Payment{}, fmt.Errorf("%w: the receipt code needs the outcomes of earlier codes", ErrNotSynchronized)
+	case isUnsettled:
 		return Payment{}, fmt.Errorf("%w: receipt code does not prove the payment's outcome", ErrInvalidProof)
+	case target == nil:
+		return Payment{}, nil
 	}
 	if err := w.renewCode(target); err != nil {
 		return Payment{}, err
@@ -177,24 +173,15 @@ func (c *Client) AcceptReceiptCode(code string) (Payment, error) {
 }
 
 // findCodePayment returns the order of which transaction is a code, or nil.
-func (w *wallet) findCodePayment(transaction ledger.Transaction) *orderbook.Order {
+func (w *wallet) findCodePayment(transaction ledger.Transaction, contents *ledger.UnsignedTransaction) *orderbook.Order {
 	id := transaction.ComputeID().String()
 	for _, order := range w.listOrders() {
-		if order.CodeID == id || w.hasSamePart(order, transaction) {
+		hasOrderID := len(contents.Orders) == 1 && bytes.Equal(contents.Orders[0].ID[:], order.ID)
+		if order.CodeID == id || hasOrderID || len(order.Rows) == 1 && order.Rows[0].TransactionID == id {
 			return order
 		}
 	}
 	return nil
-}
-
-// hasSamePart reports whether transaction has one part, with the fingerprint of the only row of order.
-func (w *wallet) hasSamePart(order *orderbook.Order, transaction ledger.Transaction) bool {
-	contents, _ := transaction.Decode() // An invalid one matches nothing.
-	if len(contents.Parts) != 1 || len(order.Rows) != 1 || contents.Account != w.book.Number {
-		return false
-	}
-	fingerprint := ledger.ComputeFingerprint(contents.Parts[0].Tag, contents.Payout, contents.Outputs)
-	return slices.Contains(order.ListFingerprints(), fingerprint)
 }
 
 func (w *wallet) applyBalanceReply(header certifiedHeader, sealed []byte) error {
@@ -204,7 +191,7 @@ func (w *wallet) applyBalanceReply(header certifiedHeader, sealed []byte) error 
 		return fmt.Errorf("%w: %w", ErrUnreadableReply, err)
 	case answer.Statement == nil && answer.Page != nil:
 		w.applyPage(0, answer.Page)
-		return nil
+		return w.failure
 	case answer.Statement == nil:
 		return fmt.Errorf("%w: it had room only for the view key", ErrUnreadableReply)
 	}

@@ -32,6 +32,8 @@ type Carried struct {
 	// IsCancel marks a result of SignCancelCode, and IsPayout a row of a payout. Neither can pay a sale.
 	IsCancel bool `json:"is_cancel,omitempty"`
 	IsPayout bool `json:"is_payout,omitempty"`
+	// IsTakeover marks a result of SignTakeoverCode. It has IsCancel and no Output, and ends as StatusCancelled.
+	IsTakeover bool `json:"is_takeover,omitempty"`
 	// SaleID is set by CarryForSale and InspectCode only. That sale is paid if Status is StatusConfirmed.
 	SaleID string  `json:"sale_id,omitempty"`
 	Sender Account `json:"sender"`
@@ -41,7 +43,7 @@ type Carried struct {
 	Tag string `json:"tag,omitempty"`
 	Output
 	// Status is StatusCancelled if the payer cancelled, or the sequence number was taken by another transaction or left
-	// the ledger's window unused. A code that is forged, or whose key was replaced before it executed, stays
+	// the ledger's window unused, or if an earlier release signed it and it had not executed at the upgrade. A code that is forged, or whose key was replaced before it executed, stays
 	// StatusUnconfirmed. A query is StatusConfirmed once it has a reply, which only its owner can verify.
 	Status Status `json:"status"`
 	Reason Reason `json:"reason,omitempty"`
@@ -79,8 +81,8 @@ func (c *Client) NewSale(amount uint64) (Sale, error) {
 	w := c.wallet
 	w.mutex.Lock()
 	defer w.unlock()
-	if w.failure != nil {
-		return Sale{}, w.failure
+	if err := w.checkActive(); err != nil {
+		return Sale{}, err
 	}
 	if !w.book.Synchronized {
 		return Sale{}, ErrNotSynchronized
@@ -145,8 +147,8 @@ func (w *wallet) isSaleTag(tag string) bool {
 func (w *wallet) addCarried(code requestCode, saleID string) (Carried, error) {
 	w.mutex.Lock()
 	defer w.unlock()
-	if w.failure != nil {
-		return Carried{}, w.failure
+	if err := w.checkActive(); err != nil {
+		return Carried{}, err
 	}
 	described, _ := code.describe()
 	target := w.carrier.findByID(described.ID)

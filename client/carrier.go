@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/wallet/outbox"
 )
@@ -70,12 +71,13 @@ func (s *carriedScan) hasClosed(sequence uint64) bool {
 	return slices.ContainsFunc(s.page.Sent, closesSequence)
 }
 
-// provesExpiry reports whether sequence, which no entry of the page has, has left the window unused. Had it executed
-// before the page, it would have closed every number that is ledger.WindowSize lower.
-func (s *carriedScan) provesExpiry(sequence uint64) bool {
-	precedesSequence := func(entry ledger.SentEntry) bool { return entry.Sequence+ledger.WindowSize <= sequence }
-	isComplete := s.page.Start.Count == 0 || slices.ContainsFunc(s.page.Sent, precedesSequence)
-	return isComplete && s.hasClosed(sequence)
+// provesVoid reports whether code, whose number no entry of the page has, has not executed and never will. Had it
+// executed before the page, it would have closed every number that is ledger.WindowSize lower.
+func (s *carriedScan) provesVoid(code *carriedCode, genesis *chain.Genesis) bool {
+	precedesCode := func(entry ledger.SentEntry) bool { return entry.Sequence+ledger.WindowSize <= code.Sequence }
+	isComplete := s.page.Start.Count == 0 || slices.ContainsFunc(s.page.Sent, precedesCode)
+	isOld := !ledger.Transaction(code.Code.Data).IsCurrent() && s.proof.RecentLeaf == 0 && s.header.isCurrentFormat(genesis)
+	return isComplete && (isOld || s.hasClosed(code.Sequence))
 }
 
 func (c *carriedCode) takeSnapshot() Carried {
@@ -298,7 +300,7 @@ func (w *wallet) applyCarriedPage(sent *sentRequest, scan *carriedScan) {
 		hasSequence := func(entry ledger.SentEntry) bool { return entry.Sequence == contents.Sequence }
 		if offset := slices.IndexFunc(scan.page.Sent, hasSequence); offset >= 0 {
 			w.settleCarried(sent.packet, code, scan, offset)
-		} else if scan.provesExpiry(contents.Sequence) {
+		} else if scan.provesVoid(code, w.config.Network.genesis) {
 			w.settleCarried(sent.packet, code, scan, len(scan.page.Sent))
 		} else if scan.isLookingFor(contents.Sequence) {
 			needsOlderPage = scan.page.Start.Height > 0 && scan.proof.RecentLeaf == 0
@@ -326,7 +328,9 @@ func (w *wallet) settleCarried(packet uint64, code *carriedCode, scan *carriedSc
 	}
 	switch verdict {
 	case ledger.VerdictSame:
-		status, code.Reason = convertOutcome(outcomes[0])
+		if !code.IsTakeover {
+			status, code.Reason = convertOutcome(outcomes[0])
+		}
 		code.AlreadyPaid = code.Reason == ReasonAlreadyPaid
 		entry := &confirmation.Page.Sent[0]
 		entry.Transaction, entry.Outcomes = transaction, ledger.SummarizeOutcomes(outcomes)

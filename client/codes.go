@@ -16,7 +16,7 @@ import (
 
 // A code is one of these prefixes, and unpadded base32 with a checksum. Letter case and white space are ignored.
 const (
-	// PaymentCodePrefix starts the result of SignCode and SignCancelCode.
+	// PaymentCodePrefix starts the result of SignCode, SignCancelCode and SignTakeoverCode.
 	PaymentCodePrefix = "PAY2:"
 	// BalanceCodePrefix starts the result of SignBalanceCode and SignHistoryCode.
 	BalanceCodePrefix = "ASK2:"
@@ -120,21 +120,23 @@ func (c *requestCode) describe() (Carried, error) {
 	}
 	transaction := ledger.Transaction(c.Data)
 	contents, err := transaction.Decode()
-	if err != nil || contents.Encoding == ledger.EncodingSalted || len(contents.Outputs) != 1 ||
-		max(contents.Account, contents.Outputs[0].Recipient) >= ledger.MaxAccounts {
-		return Carried{}, fmt.Errorf("%d bytes are not a single payment", len(c.Data))
+	described := Carried{
+		ID: transaction.ComputeID().String(), Sender: AccountFromIndex(contents.Account), Sequence: contents.Sequence,
+		IsPayout: contents.Kind == ledger.KindPayout, IsTakeover: contents.Kind == ledger.KindCancel,
 	}
-	var tag string
-	if len(contents.Parts) > 0 && contents.Parts[0].HasID() {
-		tag = hex.EncodeToString(contents.Parts[0].ID[:])
+	hasRow := len(contents.Outputs) == 1 && contents.Outputs[0].Recipient < ledger.MaxAccounts
+	if err != nil || !transaction.IsPacked() || contents.Account >= ledger.MaxAccounts || !hasRow && !described.IsTakeover {
+		return Carried{}, fmt.Errorf("%d bytes are neither a single payment nor a takeover", len(c.Data))
 	}
-	return Carried{
-		ID: transaction.ComputeID().String(), Sender: AccountFromIndex(contents.Account),
-		Sequence: contents.Sequence, Tag: tag,
-		Output:   convertOutput(contents.Outputs[0]),
-		IsCancel: len(contents.Parts) > 0 && contents.Parts[0].IsCancelled,
-		IsPayout: contents.Kind == ledger.KindPayout,
-	}, nil
+	if hasRow {
+		described.Output = convertOutput(contents.Outputs[0])
+	}
+	if !described.IsPayout {
+		described.Tag = hex.EncodeToString(orderbook.FindSingleID(&contents))
+	}
+	described.IsCancel = described.IsTakeover || len(contents.Orders) > 0 && contents.Orders[0].IsCancelled ||
+		len(contents.Parts) > 0 && contents.Parts[0].IsCancelled
+	return described, nil
 }
 
 // encodeReplyCode returns a code with header, the roster changes after knownEpoch, and fields.

@@ -61,8 +61,8 @@ type Config struct {
 	// Zero selects DefaultHistoryLimit.
 	HistoryLimit int
 	// KeepRepeatablePayments keeps, beyond HistoryLimit, every payment for RepeatWindow after its outcome, and the latest
-	// HistoryLimit lists with all their payments, and the accounts of older lists (CountPrunedRecipients). It is off because the Store then grows with the rate of payments. Turn
-	// it on if the caller checks new orders against ListRetainedPayments (journal/bug-pruned-history.md).
+	// HistoryLimit lists, which Retry then still accepts. It is off because the Store then grows with the rate of payments.
+	// Turn it on if the caller checks new orders against ListRetainedPayments (journal/bug-pruned-history.md).
 	KeepRepeatablePayments bool
 	// KeepSaleCodes exempts the codes of CarryForSale from HistoryLimit, so that a stored sale never loses the record
 	// of its payment. It is off because only DiscardCarried then removes them. Turn it on if the caller stores its sales

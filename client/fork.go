@@ -118,8 +118,8 @@ func (w *wallet) holdHistories(header certifiedHeader, sent, received *ledger.Ch
 	return nil
 }
 
-// holdSentPage precedes every use of a verified page of the sent history. The wallet reads all entries that it did not
-// make, so a page reaches each earlier end that other transactions have followed.
+// holdSentPage precedes every use of a verified page of the sent history. It compares the page with each
+// earlier end that other transactions have followed.
 func (w *wallet) holdSentPage(page *ledger.Page) error {
 	unlinked := w.fork.UnlinkedSent
 	if slices.ContainsFunc(unlinked, func(end ledger.Checkpoint) bool { return !isConsistentWithPage(end, page) }) {

@@ -11,31 +11,25 @@ import (
 // rowsPerPacket is the number of rows of the largest usual size that fit a packet.
 const rowsPerPacket = 80
 
-// entriesPerPage is the number of single payments in a page of the sent history.
-const entriesPerPage = 7
-
 // GetHealth returns the state of the connection and the queue.
 func (c *Client) GetHealth() Health {
 	c.wallet.mutex.Lock()
-	queuedRowCount, failure := c.wallet.countOpenRows(), c.wallet.failure
+	queuedRowCount, failure := c.wallet.countOpenRows(), c.wallet.checkActive()
 	unsentRowCount := queuedRowCount
 	for _, transaction := range c.wallet.book.Transactions {
-		unsentRowCount -= transaction.CountRows()
+		unsentRowCount = max(unsentRowCount-transaction.CountRows(), 0)
 	}
 	// The wallet's own rows can follow this many packets of other accounts.
 	carriedCount := min(c.wallet.carrier.countOpen(), outbox.MaxOwnWait)
-	waitCount, unreadCount := c.wallet.book.CountRoundTrips(), 0
-	if c.wallet.book.NeedsUnread() {
-		unreadCount = int(c.wallet.countUnread())
-		waitCount += 1 + unreadCount/entriesPerPage
-	}
+	needsHistory, isReplaced, isTakingOver := c.wallet.book.NeedsHistory(), c.wallet.book.IsReplaced, c.wallet.book.IsTakingOver()
+	isReading := c.wallet.isReadingList() && c.wallet.account.Reading.IsActive
 	c.wallet.unlock()
 	status := c.connection.GetStatus()
 	health := Health{
 		Connected: status.Connected, Ready: status.Ready, Problem: status.Problem, Entry: status.Entry,
 		UsesFallback: status.UsesFallback, NetworkTime: status.NetworkTime, Height: status.Height, RTT: status.RTT,
 		Lead: status.Lead, PathHealth: status.PathHealth, QueuedRows: queuedRowCount, Usage: Usage(status.Usage),
-		UnreadCount: unreadCount,
+		IsReplaced: isReplaced, IsTakingOver: isTakingOver, IsReadingHistory: isReading && failure == nil,
 	}
 	if failure != nil {
 		health.Ready, health.Problem, health.IsForked = false, failure.Error(), errors.Is(failure, ErrFork)
@@ -45,7 +39,9 @@ func (c *Client) GetHealth() Health {
 		if queuedRowCount > 0 {
 			health.Estimate += time.Duration(carriedCount) * status.Forecast.PacketInterval
 		}
-		health.Estimate += time.Duration(waitCount*outbox.ReplyLag) * status.Forecast.PacketInterval
+		if needsHistory {
+			health.Estimate += outbox.ReplyLag * status.Forecast.PacketInterval
+		}
 	}
 	return health
 }

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/wallet/orderbook"
@@ -18,19 +17,14 @@ type loader struct {
 	record       accountRecord
 	orders       []*orderbook.Order
 	transactions []*orderbook.Transaction
-	foreign      []*orderbook.ForeignEntry
-	fingerprints []ledger.Fingerprint
 }
 
 // load fills w from records, and stores what an upgrade or a replaced key has changed.
 func (w *wallet) load(records map[string][]byte) error {
 	credentials, networkID := &w.config.Credentials, w.config.Network.ID()
 	w.key = ed25519.NewKeyFromSeed(credentials.AccountSeed[:])
-	w.history = paymentHistory{
-		byKey: map[string]*orderbook.Order{}, usedKeys: map[string]prunedOutcome{}, prunedLists: map[string]time.Time{},
-		prunedFingerprints: map[ledger.Fingerprint]bool{},
-	}
-	changes, err := convertRecordsV1(records)
+	w.history = paymentHistory{byKey: map[string]*orderbook.Order{}, usedKeys: map[string]prunedOutcome{}}
+	changes, err := upgradeRecords(records, w.key)
 	if err != nil {
 		return err
 	}
@@ -56,14 +50,13 @@ func (w *wallet) load(records map[string][]byte) error {
 	w.deriveVolatileState()
 	config := orderbook.Config{
 		ChainID: w.config.Network.genesis.ID(), Key: w.key, Outbox: &w.outbox, EncodeCode: w.encodePaymentCode,
-		IsKeyGenerated: credentials.IsSeedGenerated, IsOwn: w.isOwnEntry,
-		FindOrder: func(key string) *orderbook.Order { return w.history.byKey[key] },
+		IsKeyGenerated: credentials.IsSeedGenerated,
 	}
-	if w.book, err = orderbook.Load(config, l.record.Account, l.orders, l.transactions, l.foreign); err != nil {
+	if w.book, err = orderbook.Load(config, l.record.Account, l.orders, l.transactions); err != nil {
 		return fmt.Errorf("%w: %w", ErrStoreCorrupt, err)
 	}
-	w.book.AddFingerprints(l.fingerprints)
 	w.loadOnlineTime()
+	w.scheduleTakeover()
 	w.expireLoadedDeadlines()
 	return w.commit()
 }
@@ -79,7 +72,6 @@ func (w *wallet) deriveVolatileState() {
 		account.ViewKey = nil
 	}
 	account.Reading.IsActive = false // A query at the start of a session would identify the phone.
-	w.sortOthers()
 	w.history.sortFinal()
 	w.clock.addAnchor(clockAnchor{account.Balance.Height, w.config.Network.genesis.GetSlot(account.Balance.Time)})
 	for index := range w.incoming {
@@ -103,8 +95,8 @@ func (l *loader) loadRecord(key string, data []byte) error {
 		l.loadScan(key, data)
 	case key == turnKey:
 		return decodeRecord(key, data, &l.packets.storedTurn)
-	case key == othersKey:
-		return decodeRecord(key, data, &l.others)
+	case key == latestListKey:
+		return decodeRecord(key, data, &l.listReader)
 	case strings.HasPrefix(key, paymentPrefix):
 		return l.loadOrder(key, data)
 	case strings.HasPrefix(key, carriedPrefix):
@@ -113,41 +105,12 @@ func (l *loader) loadRecord(key string, data []byte) error {
 		transaction := new(orderbook.Transaction)
 		l.transactions = append(l.transactions, transaction)
 		return decodeRecord(key, data, transaction)
-	case strings.HasPrefix(key, foreignPrefix):
-		return l.loadForeign(key, data)
-	case strings.HasPrefix(key, listPrefix):
-		var createdAt time.Time
-		err := decodeRecord(key, data, &createdAt)
-		l.history.prunedLists[key] = createdAt
-		return err
-	case strings.HasPrefix(key, recipientsPrefix):
-		var record recipientsRecord
-		err := decodeRecord(key, data, &record)
-		l.history.addPrunedRecipients(record)
-		return err
 	case strings.HasPrefix(key, usedKeyPrefix):
 		var used usedKeyRecord
 		err := decodeRecord(key, data, &used)
 		l.history.usedKeys[key], l.history.nextNumber = used.prunedOutcome, max(l.history.nextNumber, used.Number+1)
-		l.history.maxPrunedNumber = max(l.history.maxPrunedNumber, used.Number)
-		l.fingerprints = append(l.fingerprints, used.Fingerprints...)
-		for _, fingerprint := range used.Fingerprints {
-			l.history.prunedFingerprints[fingerprint] = true
-		}
 		return err
 	}
-	return nil
-}
-
-func (l *loader) loadForeign(key string, data []byte) error {
-	entry := new(orderbook.ForeignEntry)
-	if err := decodeRecord(key, data, entry); err != nil {
-		return err
-	}
-	if slices.ContainsFunc(entry.Parts, func(part orderbook.ForeignPart) bool { return len(part.Outcomes) != len(part.Rows) }) {
-		return fmt.Errorf("%w: record %q does not have one outcome per row", ErrStoreCorrupt, key)
-	}
-	l.foreign = append(l.foreign, entry)
 	return nil
 }
 
@@ -157,18 +120,17 @@ func (l *loader) loadOrder(key string, data []byte) error {
 		return err
 	}
 	hasInvalidPayout := len(order.PayoutID) != 0 && len(order.PayoutID) != len(ledger.PayoutID{})
-	if order.Number < l.history.nextNumber || hasInvalidPayout {
-		return fmt.Errorf("%w: record %q has an invalid number or payout id", ErrStoreCorrupt, key)
+	hasInvalidID := !order.IsTakeover() && (len(order.ID) != len(ledger.OrderID{}) || ledger.OrderID(order.ID) == ledger.OrderID{})
+	if order.Number < l.history.nextNumber || hasInvalidPayout || hasInvalidID {
+		return fmt.Errorf("%w: record %q has an invalid number, payout id or order id", ErrStoreCorrupt, key)
 	}
-	hasInvalidAmount := slices.ContainsFunc(order.Rows, func(row orderbook.Row) bool {
-		return !isValidAmount(row.Amount)
-	})
-	if hasInvalidAmount || len(order.Rows) == 0 || order.IsCarried && len(order.Rows) > 1 {
+	isInvalid := func(row orderbook.Row) bool { return !isValidAmount(row.Amount) || row.Offset > ledger.MaxAmount }
+	openCount := len(slices.DeleteFunc(slices.Clone(order.Rows), func(row orderbook.Row) bool { return row.Status.IsFinal() }))
+	if slices.ContainsFunc(order.Rows, isInvalid) || len(order.Rows) == 0 || (order.IsCarried || !order.IsList) && openCount > 1 {
 		return fmt.Errorf("%w: record %q has invalid rows", ErrStoreCorrupt, key)
 	}
 	if order.IsFinal() {
 		l.history.final, l.history.finalCount = append(l.history.final, order), max(l.history.finalCount, order.FinalNumber)
-		l.fingerprints = append(l.fingerprints, order.ListFingerprints()...)
 	} else {
 		l.orders = append(l.orders, order)
 	}

@@ -239,9 +239,6 @@ func (w *wallet) advanceOnlineTime(header chain.Header, gap time.Duration) {
 	for _, order := range book.Orders {
 		if w.isDelayable(order) && order.LeavesAt < book.OnlineCount {
 			book.MarkChanged(order)
-			if order.LeavesAt == 0 && order.IsUnstarted() { // Once only, or sessions that are shorter than a check would never sign it.
-				book.RequireCheck(order)
-			}
 			if order.LeavesAt = signedLeavesAt; !w.hasUnacknowledged(order) {
 				order.LeavesAt = drawDeparture()
 			}

@@ -158,8 +158,7 @@ func (w *wallet) planQuery() plannedQuery {
 }
 
 // findMostUrgentQuery considers every answer so far. mayServeOrders allows the queries for which orders wait,
-// mayServeRequests those of requestQuery, and mayReadAhead those for unread entries for which no order waits, and those
-// of a receivedSearch.
+// mayServeRequests those of requestQuery, and mayReadAhead those for the latest list and of a receivedSearch.
 func (w *wallet) findMostUrgentQuery(mayServeOrders, mayServeRequests, mayReadAhead bool) plannedQuery {
 	switch state := &w.queries; {
 	case !w.book.Synchronized:
@@ -168,16 +167,14 @@ func (w *wallet) findMostUrgentQuery(mayServeOrders, mayServeRequests, mayReadAh
 		return plannedQuery{w.newQuery(ledger.QuerySent, state.scan.page.Start), true}
 	case w.account.NeedsScan || mayServeOrders && w.book.NeedsHistory():
 		return plannedQuery{w.newQuery(ledger.QuerySent, ledger.Checkpoint{}), true}
-	case mayServeOrders && w.book.NeedsUnread():
-		return plannedQuery{w.newQuery(ledger.QuerySent, w.book.Cursor), true}
+	case mayReadAhead && w.canReadList():
+		return plannedQuery{w.newQuery(ledger.QuerySent, w.listReader.Cursor), true}
 	case mayServeRequests && state.incomingCursor != nil:
 		return plannedQuery{query: w.newQuery(ledger.QueryReceived, state.incomingCursor.end)}
 	case mayServeRequests && state.incomingFrom > state.pollUntil:
 		return plannedQuery{query: w.newQuery(ledger.QueryReceived, ledger.Checkpoint{})}
 	case mayServeRequests && state.isRequested():
 		return plannedQuery{query: w.newBalanceQuery()}
-	case mayReadAhead && len(w.book.Unread) > 0:
-		return plannedQuery{query: w.newQuery(ledger.QuerySent, w.book.Cursor)}
 	case mayReadAhead && w.findActiveSearch() != nil:
 		return plannedQuery{query: w.newQuery(ledger.QueryReceived, w.findActiveSearch().Cursor)}
 	}
@@ -233,8 +230,8 @@ func (w *wallet) countQuery(query *ledger.Query) {
 		w.countSearchRequest(query.End)
 	case scan != nil && query.End == scan.page.Start:
 		scan.countRequest()
-	case query.End == w.book.Cursor:
-		w.countUnreadRequest()
+	case w.isReadingList() && query.End == w.listReader.Cursor:
+		w.countListRequest()
 	}
 }
 

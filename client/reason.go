@@ -32,11 +32,13 @@ const (
 	ReasonAlreadyPaid Reason = "already_paid"
 	// ReasonAlreadyRejected means that an earlier transaction for the same order was rejected.
 	ReasonAlreadyRejected Reason = "already_rejected"
-	// ReasonOrderConflict means that an earlier transaction paid the same order with another amount or recipient. Only a
-	// carrier sees it: the payer's row is StatusHeld.
+	// ReasonOrderConflict means that an earlier transaction paid the same order with another amount or recipient.
 	ReasonOrderConflict Reason = "order_conflict"
+	// ReasonKeyMayBeForgotten means that another wallet of the account may have paid the order, too long ago for the ledger
+	// to know. After Client.ConfirmNewKeys the order can be entered again.
+	ReasonKeyMayBeForgotten Reason = "key_may_be_forgotten"
 	// ReasonCodeVoid means that the payer cancelled a carried code, or used its sequence number for another payment.
-	// A code is also void once another copy of the payer's wallet has made a payment that conflicts with it.
+	// A code is also void if another wallet has taken the account over, or if an earlier release signed it.
 	ReasonCodeVoid Reason = "code_void"
 	// ReasonOther stands for a reason that this version does not know.
 	ReasonOther Reason = "other"
@@ -56,6 +58,7 @@ var outcomesByReason = map[Reason]ledger.Outcome{
 	ReasonNeedsPayout:         ledger.OutcomeNeedsPayout,
 	ReasonAlreadyPaid:         ledger.OutcomePaidBefore,
 	ReasonAlreadyRejected:     ledger.OutcomeRejectedBefore,
+	ReasonKeyMayBeForgotten:   ledger.OutcomeForgotten,
 	ReasonOrderConflict:       ledger.OutcomeOrderConflict,
 }
 
@@ -75,7 +78,7 @@ func (r Reason) Describe() string {
 	case "":
 		return ""
 	case ReasonCodeVoid:
-		return "the payer cancelled the code, or used its sequence number for another payment"
+		return "the code was cancelled or has expired, and can no longer pay"
 	}
 	return "the ledger rejected it"
 }

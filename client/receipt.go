@@ -39,8 +39,8 @@ func (w *wallet) stageReceipt(proven *provenPage, execution orderbook.Execution)
 
 // ExportReceipts returns one receipt file for each executed transaction of a payment. A receipt discloses
 // that payment's rows, and neither the balance nor another payment in the same transaction. A receipt that
-// version 0.1 stored discloses the balance, and is not exported if it holds another payment. Rows with
-// ReasonAlreadyPaid have none: the copy that paid them has it.
+// version 0.1 stored discloses the balance, and is not exported if it holds another payment. A row that
+// another wallet has paid has none.
 func (c *Client) ExportReceipts(key string) ([][]byte, error) {
 	w := c.wallet
 	w.mutex.Lock()
@@ -80,13 +80,9 @@ func restrictReceipt(order *orderbook.Order, id string, record []byte) ([]byte, 
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrStoreCorrupt, err)
 	}
-	rowCount, firstOutput := 0, order.FirstOutputs[id]
-	for _, row := range order.Rows {
-		if row.TransactionID == id {
-			rowCount++
-		}
+	isOwnRow := func(index int) bool {
+		return slices.ContainsFunc(order.Rows, func(row orderbook.Row) bool { return row.TransactionID == id && row.OutputIndex == index })
 	}
-	isOwnRow := func(index int) bool { return index >= firstOutput && index < firstOutput+rowCount }
 	if err := receipt.Restrict(isOwnRow); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNoReceipt, err)
 	}

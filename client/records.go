@@ -5,13 +5,12 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 )
 
-// A record is a format version byte followed by JSON. The Store provides integrity. records_v1.go converts the
-// records whose JSON differed in version 1.
-const recordFormatVersion = 2
+// A record is a format version byte followed by JSON. The Store provides integrity. records_v1.go and
+// records_v2.go convert the records whose JSON differed in earlier versions.
+const recordFormatVersion = 3
 
 // Keys and key prefixes of the records in a Store.
 const (
@@ -19,7 +18,7 @@ const (
 	accountKey        = "account"
 	incomingKey       = "incoming"
 	clockKey          = "clock"
-	othersKey         = "foreign"
+	latestListKey     = "latest-list"
 	scanKey           = "scan"
 	turnKey           = "turn"
 	directoryKey      = "directory"
@@ -29,9 +28,6 @@ const (
 	transactionPrefix = "transaction/"  // + sequence number
 	receiptPrefix     = "receipt/"      // + transaction id
 	usedKeyPrefix     = "used/"         // + hash of an idempotency key
-	foreignPrefix     = "foreign/"      // + index in the sent history
-	recipientsPrefix  = "recipients/"   // + payment number
-	listPrefix        = "list/"         // + hash of a list's rows
 )
 
 type accountRecord struct {
@@ -46,6 +42,10 @@ type accountState struct {
 	// NeedsScan makes the wallet query the end of its sent history, from which a scan can start.
 	NeedsScan bool         `json:"needs_scan,omitempty"`
 	Reading   readingState `json:"reading,omitzero"`
+	// NeedsLatestList is set while the account may have a later list than the wallet's own.
+	NeedsLatestList bool `json:"needs_latest_list,omitempty"`
+	// PrunedOldNumber is the highest number of a payment that an earlier release has pruned.
+	PrunedOldNumber uint64 `json:"pruned_old_number,omitempty"`
 	// OnlineAt is the wall clock at the latest packet of a connected phone. It is stored while an order has unsent rows.
 	OnlineAt time.Time `json:"online_at,omitzero"`
 	// OnlineRemainder is the online time that orderbook.Account.OnlineCount does not count yet, less than a slot.
@@ -79,8 +79,7 @@ type accountState struct {
 
 // usedKeyRecord is what remains of a payment that has left the history.
 type usedKeyRecord struct {
-	Number       uint64               `json:"number"`
-	Fingerprints []ledger.Fingerprint `json:"fingerprints,omitempty"`
+	Number uint64 `json:"number"`
 	prunedOutcome
 }
 
@@ -88,7 +87,7 @@ type usedKeyRecord struct {
 type prunedOutcome struct {
 	// Digest is that of the rows and the payout.
 	Digest string `json:"digest,omitempty"`
-	// Status is StatusConfirmed if every row was paid, StatusRejected if none was, even by a retry, and otherwise empty.
+	// Status is StatusConfirmed if every row was paid, StatusRejected if none was, and otherwise empty.
 	Status Status `json:"status,omitempty"`
 }
 

@@ -13,11 +13,12 @@ import (
 
 const (
 	copiedKeyV1     = "copied"
+	othersKeyV1     = "foreign"
 	stampFileNameV1 = "wallet.stamp"
 )
 
 type accountRecordV1 struct {
-	accountRecord
+	accountRecordV2
 	Balance struct {
 		Balance
 		Account uint32 `json:"account"`
@@ -27,7 +28,7 @@ type accountRecordV1 struct {
 }
 
 type orderV1 struct {
-	orderbook.Order
+	orderV2
 	Rows []struct {
 		orderbook.Row
 		Reason string `json:"reason"`
@@ -55,12 +56,12 @@ type incomingPaymentV1 struct {
 
 // converterV1 holds what the conversion of other records needs of the account.
 type converterV1 struct {
-	account accountRecord
+	account accountRecordV2
 	// hasForeign is set if the account's base has passed entries of another copy, which may have paid a queued row.
 	hasForeign bool
 }
 
-// convertRecordsV1 returns the changes that bring records to the present version.
+// convertRecordsV1 returns the changes that bring records to version 2.
 func convertRecordsV1(records map[string][]byte) (changes map[string][]byte, err error) {
 	isVersion1 := func(key string) bool { return len(records[key]) > 0 && records[key][0] == 1 }
 	var converter converterV1
@@ -69,7 +70,7 @@ func convertRecordsV1(records map[string][]byte) (changes map[string][]byte, err
 		if err := converter.convertAccount(records); err != nil {
 			return nil, err
 		}
-		changes[accountKey] = encodeRecord(converter.account)
+		changes[accountKey] = encodeRecordV2(converter.account)
 	}
 	for key, data := range records {
 		if !isVersion1(key) {
@@ -80,27 +81,29 @@ func convertRecordsV1(records map[string][]byte) (changes map[string][]byte, err
 		} else if converted, err := converter.convertRecord(key, data); err != nil {
 			return nil, err
 		} else if converted != nil {
-			changes[key] = encodeRecord(converted)
+			changes[key] = encodeRecordV2(converted)
 		}
 	}
 	return changes, nil
 }
+
+func encodeRecordV2(record any) []byte { return append([]byte{2}, encodeRecord(record)[1:]...) }
 
 func (c *converterV1) convertAccount(records map[string][]byte) error {
 	var old accountRecordV1
 	if err := decodeRecord(accountKey, records[accountKey], &old); err != nil {
 		return err
 	}
-	account := old.accountRecord
-	account.Balance, account.NeedsCheck = old.Balance.Balance, true
+	account := old.accountRecordV2
+	account.Balance = old.Balance.Balance
 	if account.ProvenCount < account.Base.Count { // 0.1.0 lacks these fields.
-		c.hasForeign = account.Base.Count > estimateOwnTransactionsV1(records)
+		c.hasForeign = account.Base.Count > countOwnTransactionsV1(records)
 		count := account.Base.Count
 		account.ProvenCount, account.BaseSequenceEnd, account.BalanceSentCount = count, count, count
 	}
 	account.NextSequence = max(account.NextSequence, account.BaseSequenceEnd)
 	var others []ledger.SentEntry
-	_ = decodeRecord(othersKey, records[othersKey], &others) // Loading reports a damaged record.
+	_ = decodeRecord(othersKeyV1, records[othersKeyV1], &others) // The record is deleted.
 	c.account, c.hasForeign = account, c.hasForeign || len(others) > 0 || old.RestoredAt.Count > 0 || old.IsHistoryIncomplete
 	if c.hasForeign {
 		c.account.ForeignEnd = account.Base.Count
@@ -108,28 +111,22 @@ func (c *converterV1) convertAccount(records map[string][]byte) error {
 	return nil
 }
 
-// estimateOwnTransactionsV1 counts the executed transactions of a store of 0.1.0, which does not record a restore. It
-// takes a pruned payment for one transaction, so a pruned list of several makes the others count as foreign.
-func estimateOwnTransactionsV1(records map[string][]byte) (count uint64) {
+// countOwnTransactionsV1 counts the executed transactions that a store of 0.1.0 still names. It does not record a
+// restore, so any other counts as unknown.
+func countOwnTransactionsV1(records map[string][]byte) uint64 {
 	ids := map[string]bool{}
 	for key, data := range records {
 		var order orderV1
-		if strings.HasPrefix(key, usedKeyPrefix) {
-			count++
-		} else if strings.HasPrefix(key, paymentPrefix) {
+		if strings.HasPrefix(key, paymentPrefix) {
 			_ = decodeRecord(key, data, &order) // convertRecord reports a damaged record.
 		}
-		cancelledCount := 0
 		for _, row := range order.Rows {
-			if row.Status == orderbook.StatusCancelled {
-				cancelledCount++
-			} else if row.Status.IsFinal() {
+			if row.Status == orderbook.StatusConfirmed || row.Status == orderbook.StatusRejected {
 				ids[row.TransactionID] = true
 			}
 		}
-		count += uint64((cancelledCount + rowsPerPacket - 1) / rowsPerPacket)
 	}
-	return count + uint64(len(ids))
+	return uint64(len(ids))
 }
 
 // convertRecord returns nil if the record's JSON has not changed.
@@ -167,18 +164,13 @@ func (c *converterV1) convertRecord(key string, data []byte) (any, error) {
 	return nil, nil
 }
 
-func (c *converterV1) convertOrder(old orderV1) orderbook.Order {
-	order := old.Order
+func (c *converterV1) convertOrder(old orderV1) orderV2 {
+	order := old.orderV2
 	for _, row := range old.Rows {
 		row.Outcome = parseOutcomeV1(row.Reason)
 		order.Rows = append(order.Rows, row.Row)
 	}
-	order.IsCarried, order.IsUntagged = order.Code != "" || old.NeedsCode, true
-	order.NeedsStart = len(order.Rows) > 1
-	order.IsLimitFixed = c.hasForeign && !old.IsRepeat
-	if !order.IsLimitFixed {
-		order.Limit = c.account.NextSequence + ledger.WindowSize
-	}
+	order.IsCarried, order.IsLimitFixed = order.Code != "" || old.NeedsCode, c.hasForeign && !old.IsRepeat
 	return order
 }
 

@@ -71,7 +71,7 @@ func (w *wallet) buildRequest() (request []byte) {
 	isHalted := w.isChainHalted(header)
 	planned, isUrgent := w.selectQuery()
 	var items []outbox.Item
-	if !isUrgent && !isHalted {
+	if !w.book.IsStopped(packet) && !isUrgent && !isHalted {
 		items = w.outbox.Fill(packet, getCapacity, outbox.Source{
 			HasUnsigned: func() bool { return !w.isInOutage() && w.book.HasUnsigned(packet) },
 			IsPaused:    w.areOrdersDelayed(),

@@ -9,8 +9,8 @@ import (
 )
 
 // maxSettledEntries is the number of own entries after the book's base from which the wallet reads the history
-// in between.
-const maxSettledEntries = 256
+// in between, so that the base advances before signing has to wait for it.
+const maxSettledEntries = ledger.WindowSize / 2
 
 // applySentPage gives the book the proven end of the sent history, and reports whether earlier entries would tell
 // nothing more. packet is 0 if it came in a code. isNew is orderbook.Proof.IsNew.
@@ -23,9 +23,11 @@ func (w *wallet) applySentPage(packet uint64, proven provenPage, isNew bool) (is
 	if proven.window != nil { // Only a statement proves end.Height.
 		maxHeight = cmp.Or(end.Height, maxHeight)
 	}
+	wasReplaced := w.book.IsReplaced
 	result := w.book.ApplyProof(orderbook.Proof{
 		Packet: packet, Time: w.config.Network.genesis.GetSlotStart(proven.header.proof.Header.Slot),
 		MaxHeight: maxHeight, Page: page, End: end, Window: proven.window, IsPartial: proven.proof.RecentLeaf != 0, IsNew: isNew,
+		IsCurrentFormat: proven.header.isCurrentFormat(w.config.Network.genesis),
 	})
 	w.stageAccount()
 	proven.page = result.Page
@@ -33,13 +35,15 @@ func (w *wallet) applySentPage(packet uint64, proven provenPage, isNew bool) (is
 		w.subtractPaid(result.Page.Start.Count+uint64(execution.Offset), execution)
 		w.stageReceipt(&proven, execution)
 	}
-	if proven.proof.RecentLeaf == 0 {
-		w.readVerifiedPage(packet, &page, false)
+	if w.book.IsReplaced && !wasReplaced {
+		for _, order := range w.book.Orders {
+			w.notifyPayment(order)
+		}
 	}
-	if scan := w.queries.scan; scan != nil && scan.proof.Sent.Count <= w.book.Base.Count && result.IsComplete {
+	if scan := w.queries.scan; scan != nil && result.IsComplete && (scan.proof.Sent.Count <= w.book.Base.Count || w.book.IsReplaced) {
 		w.queries.scan = nil
 	}
-	if result.IsComplete && w.book.Base.Count >= w.book.ProvenCount {
+	if result.IsComplete && (w.book.Base.Count >= w.book.ProvenCount || w.book.IsReplaced) {
 		w.account.NeedsScan = false
 	}
 	return result.IsComplete
@@ -93,3 +97,5 @@ func (w *wallet) advanceScan(packet uint64, page *ledger.Page) {
 		w.queries.scan, w.account.NeedsScan = nil, true
 	}
 }
+
+func isOpaque(entry ledger.SentEntry) bool { return entry.ID == [32]byte{} }

@@ -3,7 +3,6 @@ package client
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 )
 
@@ -32,12 +31,23 @@ var (
 	ErrNoReceipt = errors.New("client: no receipt")
 	// ErrStorage reports a failed write to the Store. The Client does nothing more until it is reopened.
 	ErrStorage = errors.New("client: storage failed, reopen the wallet")
-	// ErrNotHeld reports ResolveHeld on a payment without a row in StatusHeld.
-	ErrNotHeld = errors.New("client: payment is not held")
-	// ErrPartlyHeld reports ResolveHeld on a payment that has held rows, and others that await an outcome.
-	ErrPartlyHeld = errors.New("client: payment has held rows, but others await an outcome")
+	// ErrPaymentOpen reports a later attempt while rows of the previous one await an outcome.
+	ErrPaymentOpen = errors.New("client: the previous attempt of this payment has no outcome yet")
+	// ErrReplaced reports that another wallet of the account has made a transaction. It is permanent for the Store: the
+	// Client signs and carries nothing more. Restore the wallet from its phrase to take the account back.
+	ErrReplaced = errors.New("another phone has taken over this account; restore the wallet to use it here again")
+	// ErrKeyMayBeForgotten reports a key that another wallet of the account may have paid, too long ago for the ledger to
+	// know. Nothing was queued. See Client.ConfirmNewKeys.
+	ErrKeyMayBeForgotten = errors.New("client: the ledger may have forgotten whether an earlier wallet paid this key")
+	// ErrRepeatsLatestList matches a *LatestListError.
+	ErrRepeatsLatestList = errors.New("client: the list may repeat the account's latest list")
+	// ErrNoLatestList reports Order.ContinuesLatestList although the wallet knows no list that it could continue.
+	ErrNoLatestList = errors.New("client: the account's latest list is unknown, so it cannot be continued")
+	// ErrReadingHistory reports a list that waits for the account's latest one to be read. Nothing was queued, and the
+	// call has started the reading. Repeat it once Health.IsReadingHistory has ended.
+	ErrReadingHistory = errors.New("client: the wallet must first read the account's latest list")
 	// ErrNotSynchronized reports a call that needs a proof of the account first, as in a newly enrolled or
-	// restored wallet.
+	// restored wallet, or after 64 codes without a proof.
 	ErrNotSynchronized = errors.New("client: the wallet must check its balance once, by signal or by a balance code")
 	// ErrWrongAccount reports a proof that the wallet's key is not that of the account in its grant. The wallet stops.
 	ErrWrongAccount = errors.New("client: the grant has a wrong account; restore the wallet from its phrase, with a new grant")
@@ -63,7 +73,7 @@ const (
 	// StatusSent means signed, for this phone or a carrier to send, with no verified outcome yet.
 	StatusSent Status = "sent"
 	// StatusUnconfirmed means no verified outcome within the network's timeout (60 s by default).
-	// The client keeps resending, and the payment may already have executed.
+	// The client keeps resending, and the payment may already have executed. Each open row of a replaced wallet has it too.
 	StatusUnconfirmed Status = "unconfirmed"
 	// StatusConfirmed means proven to have moved the money.
 	StatusConfirmed Status = "confirmed"
@@ -71,10 +81,10 @@ const (
 	StatusRejected Status = "rejected"
 	// StatusCancelled means proven never to move money.
 	StatusCancelled Status = "cancelled"
-	// StatusHeld means that the row may have been paid: a transaction of another copy of the wallet may be this order,
-	// and the ledger would not recognise it. Nothing is sent until Client.ResolveHeld.
+	// StatusHeld means that an earlier release kept the row back, because another copy of the wallet may have paid it.
+	// Nothing is sent: Client.Retry pays it, and Client.Cancel dismisses it.
 	StatusHeld Status = "held"
-	// StatusDismissed means held, and then not paid again. The money may have moved.
+	// StatusDismissed means not paid by this wallet, because the money may have moved before.
 	StatusDismissed Status = "dismissed"
 )
 
@@ -100,61 +110,30 @@ type Order struct {
 	// PayoutID is DerivePayoutID of an approved payout, whose recipients the ledger pays at most once.
 	// It is empty for an ordinary payment.
 	PayoutID []byte
-	// HasRandomKey says that another copy of the wallet may have paid these outputs in another order, such as
-	// one with another Key. Pay then waits for a proof of the account, and holds the order if another copy has made
-	// one of the last 64 transactions. If another copy starts an order with HasRandomKey after that proof, the ledger
-	// refuses this one, which is then held.
-	// SignCode does the same, but signs the first code on the earlier proofs, if they account for every transaction.
-	// It is also held if a list of another copy has ever paid one of its accounts, unless IsRepeat is set.
-	HasRandomKey bool
-	// IsRepeat says that the user knows the accounts of an order with HasRandomKey to have been paid before. Without
-	// it, a list under a payout is held if another copy has paid one of its accounts without a payout.
-	IsRepeat bool
-	// IsKeyNew says that Key was drawn at random for this order, so that no other copy of the wallet can have entered it.
-	// Any other order waits until the wallet has read the transactions of other copies, and is held if it may be one.
+	// IsKeyNew says that Key was drawn at random for this order, so that no other wallet can have used it.
 	IsKeyNew bool
-	// MayBeRerun makes an order with IsKeyNew wait for the last RepeatWindow of other copies, and holds it if
-	// any that the wallet has read paid one of its outputs.
-	MayBeRerun bool
-	// List is stored with the payment. It may be nil.
-	List *ListLink
-}
-
-// ListLink makes a payment part of a list that takes several payments, as after a retry or a correction.
-type ListLink struct {
-	// Key is that of the list's first payment, whose rows have their indexes as IDs.
-	Key string `json:"key"`
-	// RowIDs holds, for each row of a later payment, the ID of the row of the list that it pays.
-	RowIDs []int `json:"row_ids,omitempty"`
-	// RemovedRowIDs holds the rows that the list no longer has.
-	RemovedRowIDs []int `json:"removed_row_ids,omitempty"`
-}
-
-func (l *ListLink) validate() error {
-	if l != nil && slices.ContainsFunc(slices.Concat(l.RowIDs, l.RemovedRowIDs), func(id int) bool { return id < 0 }) {
-		return fmt.Errorf("%w: List has a negative row ID", ErrInvalidPayment)
-	}
-	return nil
-}
-
-func (l *ListLink) clone() *ListLink {
-	if l == nil {
-		return nil
-	}
-	return &ListLink{l.Key, slices.Clone(l.RowIDs), slices.Clone(l.RemovedRowIDs)}
+	// IsList makes an order of one output a list, as several outputs do. Its key then pays each recipient once.
+	IsList bool
+	// IsRepeat and ContinuesLatestList answer a *LatestListError. The first says that the list is a new one. The second
+	// says that it is the latest list under another key, so that only the unpaid rows are paid.
+	IsRepeat            bool
+	ContinuesLatestList bool
 }
 
 // Row is one output of a payment with its outcome.
 type Row struct {
 	Output
 	Status Status `json:"status"`
-	// Reason is set for StatusRejected, and is ReasonAlreadyPaid for a confirmed row that another transaction paid.
+	// Reason is set for StatusRejected, and is ReasonAlreadyPaid for a confirmed row that an earlier attempt or another wallet paid.
 	Reason Reason `json:"reason,omitempty"`
 	// TransactionID is the hexadecimal id of the transaction that holds the row, or empty if none is signed.
 	TransactionID string `json:"transaction_id,omitempty"`
+	// IsDropped marks a row of an earlier attempt that the latest one lacks. It follows the others, and is kept because
+	// it was cancelled or may have moved money. Payment.Status ignores it.
+	IsDropped bool `json:"dropped,omitempty"`
 }
 
-// Payment is a snapshot of one Order.
+// Payment is a snapshot of the latest attempt of one Order.
 type Payment struct {
 	Key string `json:"key"`
 	// Status is final once all rows are: the first of confirmed, dismissed, rejected and cancelled that a row has.
@@ -178,10 +157,10 @@ type Payment struct {
 	NeedsCode bool `json:"needs_code,omitempty"`
 	// IsSentDirectly means that this phone also sends a payment of SignCode.
 	IsSentDirectly bool `json:"sent_directly,omitempty"`
-	// HasPrunedSuccessor means that the wallet no longer has a later payment. It prunes in the order of the outcomes.
-	HasPrunedSuccessor bool `json:"pruned_successor,omitempty"`
-	// List is Order.List.
-	List *ListLink `json:"list,omitempty"`
+	IsList         bool `json:"is_list,omitempty"`
+	// AmendedKey is set in a retry or correction that an earlier release stored as a payment of its own. It is the key of
+	// the list's first payment. Retry of any of them merges them.
+	AmendedKey string `json:"amended_key,omitempty"`
 }
 
 // Balance is the account's state as last proven against a certified header, less the payments proven since.
@@ -254,7 +233,7 @@ type IncomingPayment struct {
 	ReadBlockTime time.Time `json:"read_block_time,omitzero"`
 }
 
-// Health describes the connection. Nothing in it but QueuedRows, UnreadCount and Estimate depends on payments.
+// Health describes the connection and the wallet. Its traffic figures do not depend on payments.
 type Health struct {
 	// Connected is true while an entry answers; Ready also requires a directory to route by.
 	Connected bool `json:"connected"`
@@ -263,6 +242,12 @@ type Health struct {
 	Problem string `json:"problem,omitempty"`
 	// IsForked is set for good after ErrFork. Outcomes and the balance may then be those of an abandoned chain.
 	IsForked bool `json:"forked,omitempty"`
+	// IsReplaced is set for good after ErrReplaced.
+	IsReplaced bool `json:"replaced,omitempty"`
+	// IsTakingOver is set in a restored wallet until one of its transactions has executed. See Client.TakeOver.
+	IsTakingOver bool `json:"taking_over,omitempty"`
+	// IsReadingHistory is set from ErrReadingHistory until the latest list is read, or an outage or a restart pauses that.
+	IsReadingHistory bool `json:"reading_history,omitempty"`
 	// HasStorageFailure is set after ErrStorage, until the wallet is opened again. It then sends and learns nothing.
 	HasStorageFailure bool `json:"storage_failed,omitempty"`
 	// Entry is the validator index of the entry, valid while Connected.
@@ -279,8 +264,6 @@ type Health struct {
 	// PathHealth is the share of the last 32 packets, real and cover alike, that got their reply.
 	PathHealth float64 `json:"path_health"`
 	QueuedRows int     `json:"queued_rows"`
-	// UnreadCount is the number of transactions of other copies that the wallet reads before it signs a queued row.
-	UnreadCount int `json:"unread_count,omitempty"`
 	// Estimate is the expected time until every queued row, or else a new payment, has an
 	// outcome. It is zero if there is no basis for one: not Ready, or the chain is halted.
 	Estimate time.Duration `json:"estimate_ns"`

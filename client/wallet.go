@@ -16,9 +16,9 @@ import (
 // wallet drives the state machine of package orderbook: it stores its changes, fills packets and verifies proofs.
 // The connection never waits for its mutex, so neither signing nor storage can shift a datagram.
 //
-//	payments.go, buyer.go ──> book ──> outbox ── requests.go ──> packet
+//	orders.go, buyer.go ────> book ──> outbox ── requests.go ──> packet
 //	carried.go: other accounts' codes ───┘         └── queries.go
-//	reply ──> answers.go ──> book, carrier.go, incoming.go, others.go
+//	reply ──> answers.go ──> book, carrier.go, incoming.go, latest_list.go
 //
 // Invariant: a change is in the Store before it is sent or reported. After a failed
 // commit the wallet signs nothing more and the phone sends only cover.
@@ -46,9 +46,11 @@ type wallet struct {
 	history   paymentHistory
 	deadlines deadlineQueue
 	carrier   carrierState
-	incoming  []IncomingPayment  // newest first
-	others    []ledger.SentEntry // newest first
+	incoming  []IncomingPayment // newest first
 	clock     blockClock
+
+	// listReader is nil unless the wallet is reading the account's latest list, or has read it and entered none since.
+	listReader *orderbook.ListReader
 
 	codeTransitions []chain.Transition
 
@@ -132,14 +134,15 @@ func (w *wallet) stageBook() []*orderbook.Order {
 		w.stage(formatRecordKey(transactionPrefix, sequence), record)
 		w.setUnacknowledged(sequence, transaction != nil)
 	}
-	for _, entry := range changes.Foreign {
-		w.stage(formatRecordKey(foreignPrefix, entry.Index), encodeRecord(entry))
-	}
 	for _, order := range changes.Orders {
-		if order.IsFinal() {
+		var record []byte
+		if order.IsFinal() && !order.IsTakeover() {
 			w.addFinal(order)
 		}
-		w.stage(formatRecordKey(paymentPrefix, order.Number), encodeRecord(order))
+		if !order.IsTakeover() || order.Status == orderbook.StatusSent { // Each session schedules its own takeover.
+			record = encodeRecord(order)
+		}
+		w.stage(formatRecordKey(paymentPrefix, order.Number), record)
 	}
 	return changes.Orders
 }

@@ -98,12 +98,18 @@ func (t *Transaction) listLikelyEntries() (entries []ledger.SentEntry) {
 	for _, version := range t.listVersions() {
 		contents, _ := version.Decode() // checkTransaction has decoded every version.
 		var outcomes []ledger.Outcome
-		for _, part := range contents.Parts {
+		addPart := func(rowCount int, isCancelled bool) {
 			outcome := ledger.OutcomeConfirmed
-			if part.IsCancelled {
+			if isCancelled {
 				outcome = ledger.OutcomeCancelled
 			}
-			outcomes = append(outcomes, slices.Repeat([]ledger.Outcome{outcome}, part.RowCount)...)
+			outcomes = append(outcomes, slices.Repeat([]ledger.Outcome{outcome}, rowCount)...)
+		}
+		for _, part := range contents.Orders {
+			addPart(part.RowCount, part.IsCancelled)
+		}
+		for _, part := range contents.Parts {
+			addPart(part.RowCount, part.IsCancelled)
 		}
 		entry, _ := ledger.NewSentEntry(version, ledger.SummarizeOutcomes(outcomes))
 		entries = append(entries, entry)

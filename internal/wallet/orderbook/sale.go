@@ -62,13 +62,14 @@ func hasSaleChecksum(saleID string) bool {
 	return err == nil && len(id) == saleIDSize && bytes.Equal(id, appendSaleChecksum(id[:saleChecksumOffset]))
 }
 
-// readSaleHeight returns the height that GenerateSaleID got, or 0 if saleID is of version 0.3.0 or earlier.
-func readSaleHeight(saleID string) uint64 {
+// readSaleHeight returns the height that GenerateSaleID got, if key is such a sale's ID, alone or after SaleKeyPrefix.
+func readSaleHeight(key string) (height uint64, isSale bool) {
+	saleID := strings.TrimPrefix(key, SaleKeyPrefix)
 	if !hasSaleChecksum(saleID) {
-		return 0
+		return 0, false
 	}
 	id, _ := hex.DecodeString(saleID) // hasSaleChecksum has decoded it.
-	return new(big.Int).SetBytes(id[saleHeightOffset:saleChecksumOffset]).Uint64()
+	return new(big.Int).SetBytes(id[saleHeightOffset:saleChecksumOffset]).Uint64(), true
 }
 
 // deriveSaleOrderID returns nil unless key is a result of GenerateSaleID, or SaleKeyPrefix and any sale's ID.
@@ -79,16 +80,17 @@ func deriveSaleOrderID(key string) []byte {
 	case hasSaleChecksum(saleID):
 		return id[:len(ledger.OrderID{})]
 	case hasPrefix && err == nil && len(id) == saleIDSize:
-		return hashToOrderID(id)
+		digest := chain.ComputeHash("order id", id)
+		return digest[:len(ledger.OrderID{})]
 	}
 	return nil
 }
 
 // SelectSaleCommitment returns what the signature of a code with contents commits to: the sale's ID, or nil if the order ID
-// already names the sale. A restored wallet can then sign the transaction again, which proves it to be of its key.
+// already names the sale.
 func SelectSaleCommitment(contents *ledger.UnsignedTransaction, saleID string) []byte {
 	// Without the MAC of GenerateSaleID, a seller cannot refuse that order ID in the code of another sale.
-	if hasSaleChecksum(saleID) && len(contents.Parts) == 1 && bytes.Equal(contents.Parts[0].ID[:], DeriveSaleOrderID(saleID)) {
+	if hasSaleChecksum(saleID) && bytes.Equal(FindSingleID(contents), DeriveSaleOrderID(saleID)) {
 		return nil
 	}
 	commitment, _ := hex.DecodeString(saleID) // The caller validates it.
@@ -97,3 +99,14 @@ func SelectSaleCommitment(contents *ledger.UnsignedTransaction, saleID string) [
 
 // DeriveSaleOrderID returns the ledger.OrderID of the sale's payments, or nil if saleID is malformed.
 func DeriveSaleOrderID(saleID string) []byte { return deriveSaleOrderID(SaleKeyPrefix + saleID) }
+
+// FindSingleID returns the order ID of a transaction of any format that holds one single payment, or nil.
+func FindSingleID(contents *ledger.UnsignedTransaction) []byte {
+	switch {
+	case len(contents.Orders) == 1 && !contents.Orders[0].IsList:
+		return contents.Orders[0].ID[:]
+	case len(contents.Parts) == 1 && contents.Parts[0].HasID():
+		return contents.Parts[0].ID[:]
+	}
+	return nil
+}

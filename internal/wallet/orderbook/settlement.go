@@ -2,7 +2,6 @@ package orderbook
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -10,7 +9,7 @@ import (
 	"github.com/bilvana/mixledger/internal/wallet/outbox"
 )
 
-// maxScanDistance is the number of foreign entries beyond which the Book does not look for its own among them.
+// maxScanDistance is the number of unknown entries beyond which a replaced wallet does not look for its own among them.
 const maxScanDistance = 256
 
 // Proof is a verified view of the sent history.
@@ -27,8 +26,10 @@ type Proof struct {
 	Window *ledger.SequenceWindow
 	// IsPartial marks the proof of a ledger.RecentEntry, whose End is not that of the history.
 	IsPartial bool
-	// IsNew is set if End is that of the answer to a request of this release, and not that of a scan.
+	// IsNew is set if End is that of the answer to a request of this session, and not that of a scan.
 	IsNew bool
+	// IsCurrentFormat is set if no transaction of an earlier release can execute after End.
+	IsCurrentFormat bool
 }
 
 // Execution is a transaction of the Book that is Result.Page.Sent[Offset].
@@ -47,51 +48,11 @@ type Result struct {
 	IsComplete bool
 }
 
-// Synchronize starts a restored wallet at the end of its account's history. An order that was not entered just now may
-// have executed anywhere in that history, so it keeps the limit of an empty one.
-func (b *Book) Synchronize(packet uint64, statement *ledger.Statement) {
-	for _, order := range b.Orders {
-		order.delayAfter(packet)
-		if statement.Sent.Count > 0 && (order.isLoaded || order.IsOverdue) {
-			b.fixLimit(order)
-		}
-	}
-	if statement.Sent.Count > 0 {
-		b.addUnread(statement.Sent.Count, nil)
-	}
-	b.Number, b.Synchronized, b.KeyStart = statement.Number, true, statement.Sent.Count
-	if b.config.IsKeyGenerated {
-		b.ReplacedEnd = statement.Sent.Count
-	}
-	b.Base, b.BaseSequenceEnd = statement.Sent, statement.Sequences.End
-	b.baseCount.Set(b.Base.Count, packet)
-	b.NextSequence = max(b.NextSequence, statement.Sequences.End)
-	for _, order := range b.Orders {
-		if !order.IsLimitFixed {
-			b.MarkChanged(order)
-			b.startLimit(order)
-		}
-	}
-}
-
 // ApplyProof gives the outcomes to the transactions that executed, and queues the rows of those that never will.
 func (b *Book) ApplyProof(proof Proof) Result {
-	blocked := slices.DeleteFunc(slices.Clone(b.Orders), func(order *Order) bool {
-		return !b.needsProof(order) && !b.awaitsStart(order) && !b.awaitsRefused(order, math.MaxUint64)
-	})
-	if proof.Packet == 0 {
-		b.firstUnexplainedPacket = 0
-	} else if b.countUnexplained() <= 0 {
-		b.firstUnexplainedPacket = proof.Packet + outbox.ReplyLag
-	}
-	if proof.End.Count >= b.ProvenCount {
-		b.ProvenCount, b.ProvenHeight = proof.End.Count, proof.MaxHeight
-	}
-	if proof.Window != nil {
-		b.NextSequence = max(b.NextSequence, proof.Window.End)
-	}
-	if proof.Window != nil && proof.IsNew {
-		b.KeyStart = min(b.KeyStart, proof.End.Count) // Only the account's current key opens a statement.
+	b.ProvenCount = max(b.ProvenCount, proof.End.Count)
+	if proof.End.Count >= b.UnknownEnd {
+		b.UnknownHeight = min(b.UnknownHeight, proof.MaxHeight)
 	}
 	if !proof.IsPartial {
 		proof.Page = b.extendPage(proof.Page, proof.Window)
@@ -101,48 +62,54 @@ func (b *Book) ApplyProof(proof Proof) Result {
 		b.settleEntry(&proof, offset, &result)
 	}
 	b.foldSettled()
+	hasOtherNumber := proof.Window != nil && proof.Window.End > b.NextSequence
+	if hasOtherNumber || b.TakeoverSequence == 0 && b.countUnexplained() > len(b.Transactions) {
+		b.IsReplaced = true
+	}
 	if !proof.IsPartial {
 		b.advanceBase(&proof, &result)
 	}
-	if proof.Window != nil {
-		b.startCursor(proof.End)
-	}
 	if result.IsComplete && proof.IsNew && b.Base.Count >= b.ProvenCount {
-		b.finishCheck()
+		b.finishWaiting(proof.Packet)
 	}
-	b.baseCount.Set(b.Base.Count, proof.Packet)
-	for _, order := range blocked {
-		order.delayAfter(proof.Packet)
-	}
-	b.holdExpired()
+	b.finishTakeover()
+	b.reviewForgotten(proof.Packet)
+	b.state.Set(b.getSigningState(), proof.Packet)
 	return result
 }
 
-// delayAfter keeps the reply to packet from changing the packet after it.
-func (o *Order) delayAfter(packet uint64) {
-	if packet != 0 {
-		o.firstPacket = max(o.firstPacket, packet+outbox.ReplyLag)
-	}
-}
-
-// finishCheck follows a proof that leaves no entry unexplained. An order that is still past its limit then has more
-// than limitDistance unused codes before it, and only an executed transaction changes that.
-func (b *Book) finishCheck() {
-	b.FirstUnchecked = 0
-	// A cancelled transaction of an earlier release can still queue rows, which complete a part.
-	b.NeedsCheck = slices.ContainsFunc(b.Transactions, func(transaction *Transaction) bool {
-		return b.isSentByPhone(transaction) && !transaction.Signed.HasParts()
-	})
-	if slices.ContainsFunc(b.Transactions, b.isSentByPhone) {
-		return
-	}
+// finishWaiting follows a new proof that leaves no entry unexplained.
+func (b *Book) finishWaiting(packet uint64) {
+	b.hasNewProof = true
 	for _, order := range b.Orders {
-		order.needsWindowAdvance = !order.IsLimitFixed && b.NextSequence > b.getLimit(order)
+		if order.NeedsProof {
+			b.MarkChanged(order)
+			order.NeedsProof = false
+			order.delayAfter(packet)
+		}
 	}
 }
 
-// IsUnsettled reports whether the Book still has a transaction with sequence.
-func (b *Book) IsUnsettled(sequence uint64) bool { return b.findTransaction(sequence) != nil }
+// reviewForgotten queues the rows that the ledger has just called forgotten, if the Book now knows that no other wallet
+// has paid them. That follows the first transactions after an upgrade.
+func (b *Book) reviewForgotten(packet uint64) {
+	for _, order := range b.changes.Orders {
+		if order.IsFinal() || !order.HasForgottenRow() {
+			continue
+		}
+		if order.Since < b.UnknownEnd {
+			b.ForgottenEnd = max(b.ForgottenEnd, order.Since+1)
+			continue
+		}
+		for index := range order.Rows {
+			if row := &order.Rows[index]; row.isForgotten() && b.getSigningState().isActive {
+				row.requeue()
+				order.Code = ""
+				order.delayAfter(packet)
+			}
+		}
+	}
+}
 
 func (b *Book) findSettled(index uint64) (int, bool) {
 	return slices.BinarySearchFunc(b.Settled, index, func(entry SettledEntry, index uint64) int {
@@ -167,22 +134,25 @@ func (t *Transaction) matchEntry(entry *ledger.SentEntry) (ledger.Transaction, [
 // settleEntry applies proof.Page.Sent[offset] to the transaction with the same sequence number.
 func (b *Book) settleEntry(proof *Proof, offset int, result *Result) {
 	entry, index := &proof.Page.Sent[offset], proof.Page.Start.Count+uint64(offset)
-	b.NextSequence = max(b.NextSequence, entry.Sequence+1)
+	position, isSettled := b.findSettled(index)
+	isAccounted := isSettled || index < b.Base.Count
 	transaction := b.findTransaction(entry.Sequence)
 	if transaction == nil {
+		b.IsReplaced = b.IsReplaced || !isAccounted && entry.Sequence >= b.TakeoverSequence
 		return
 	}
 	version, outcomes, verdict := transaction.matchEntry(entry)
-	if position, found := b.findSettled(index); verdict == ledger.VerdictSame && !found && index >= b.Base.Count {
+	if verdict == ledger.VerdictSame && !isAccounted {
 		b.Settled = slices.Insert(b.Settled, position, SettledEntry{index, entry.Sequence, entry.Digest})
 	}
 	contents, _ := version.Decode()
 	switch {
 	case verdict == ledger.VerdictUnknown:
-	case len(contents.Outputs) == 0:
+	case verdict == ledger.VerdictDifferent:
+		b.IsReplaced = b.IsReplaced || !isAccounted
 		b.releaseRows(proof.Packet, transaction)
-	case outcomes[0] == ledger.OutcomeStaleCheck:
-		b.releaseRefused(proof.Packet, transaction)
+	case len(contents.Outputs) == 0 || outcomes[0] == ledger.OutcomeStaleCheck:
+		b.releaseRows(proof.Packet, transaction)
 	default:
 		b.applyOutcomes(proof, index, transaction, version, outcomes)
 		b.removeTransaction(proof.Packet, transaction)
@@ -194,69 +164,26 @@ func (b *Book) applyOutcomes(
 	proof *Proof, entryIndex uint64, transaction *Transaction, version ledger.Transaction, outcomes []ledger.Outcome,
 ) {
 	id := version.ComputeID().String()
-	var previous *Order
 	b.updateRows(transaction, func(order *Order, row *Row, outputIndex int) {
-		if outcomes[outputIndex] == ledger.OutcomeOrderConflict {
-			row.Status, row.TransactionID, order.Code, order.HasConflict = StatusHeld, "", "", true
-			if order.CancelRequested {
-				row.Status = StatusQueued
-				order.delayAfter(proof.Packet)
-			}
+		order.FinalAt, row.TransactionID, row.OutputIndex = proof.Time, id, outputIndex
+		if row.setOutcome(outcomes[outputIndex]); row.isForgotten() {
 			return
 		}
-		if order != previous && outputIndex > 0 {
-			if order.FirstOutputs == nil {
-				order.FirstOutputs = make(map[string]int)
-			}
-			order.FirstOutputs[id] = outputIndex
+		if order.OutcomeEnd == 0 && proof.Packet != 0 {
+			order.outcomePacket = proof.Packet + outbox.ReplyLag
 		}
-		if order.FinalAt.IsZero() {
-			order.ExecutionIndex = entryIndex
-		}
-		previous, order.FinalAt = order, proof.Time
-		row.TransactionID = id
-		row.setOutcome(outcomes[outputIndex])
-		// A repeat is not checked, and the order may differ from the other copy's in its later parts.
-		if version.IsListStart() && row.Outcome.IsFirstExecution() {
-			order.NeedsStart, order.HasStarted = false, true
-		}
+		order.OutcomeEnd = max(order.OutcomeEnd, entryIndex+1)
 	})
 }
 
-func (b *Book) removeTransaction(packet uint64, transaction *Transaction) {
-	b.Transactions = slices.DeleteFunc(b.Transactions, func(other *Transaction) bool { return other == transaction })
-	b.markTransaction(transaction.Sequence, nil)
-	b.config.Outbox.Resolve(outbox.OwnGroup, transaction.Sequence, packet)
-}
-
-// releaseRows queues the rows of a transaction whose sequence number is closed. Another copy may have paid them.
+// releaseRows queues the rows of a transaction that will never give them an outcome.
 func (b *Book) releaseRows(packet uint64, transaction *Transaction) {
 	b.updateRows(transaction, func(order *Order, row *Row, _ int) {
-		row.Status, row.TransactionID, order.Code = StatusQueued, "", ""
+		row.requeue()
+		order.Code = ""
 		order.delayAfter(packet)
-		if order.IsUntagged {
-			b.NeedsCheck, b.FirstUnchecked = true, 0
-		}
 	})
 	b.removeTransaction(packet, transaction)
-}
-
-// releaseRefused queues the rows of a refused transaction for a new check or comparison. That holds them if the
-// conflicting entry is another copy's, even after ResolveHeld, which has confirmed only the entries before it.
-func (b *Book) releaseRefused(packet uint64, transaction *Transaction) {
-	b.updateRows(transaction, func(order *Order, _ *Row, _ int) {
-		if !order.IsUntagged && !order.HasStarted && !order.NeedsStart {
-			order.HasSeenForeign, order.IsResolved = false, false
-			b.requireComparison(order)
-			return
-		}
-		b.addRefused(order, packet)
-		order.IsUntagged = true
-		if order.IsLimitFixed {
-			order.Limit = 0
-		}
-	})
-	b.releaseRows(packet, transaction)
 }
 
 // foldSettled moves Base over the own entries that follow it.
@@ -264,7 +191,7 @@ func (b *Book) foldSettled() {
 	for len(b.Settled) > 0 && b.Settled[0].Index == b.Base.Count && b.Settled[0].Digest != [32]byte{} {
 		next := b.Settled[0]
 		b.Base.AppendSent(&ledger.SentEntry{Sequence: next.Sequence, Digest: next.Digest}, 0)
-		b.BaseSequenceEnd, b.Settled = max(b.BaseSequenceEnd, next.Sequence+1), b.Settled[1:]
+		b.BaseSequenceEnd, b.Settled, b.TakeoverSequence = max(b.BaseSequenceEnd, next.Sequence+1), b.Settled[1:], 0
 	}
 }
 
@@ -284,26 +211,48 @@ func (b *Book) advanceBase(proof *Proof, result *Result) {
 	ownCount, _ := b.findSettled(proof.End.Count)
 	unexplainedCount := int(proof.End.Count-b.Base.Count) - ownCount
 	hasUnread := unexplainedCount > 0 && proof.Page.Start.Count > b.Base.Count
-	isFarBehind := proof.Window != nil && unexplainedCount > len(b.Transactions)+maxScanDistance
-	var closed []*Transaction
+	var void []*Transaction
 	for _, transaction := range b.Transactions {
 		mayBeClosed := transaction.mayBeClosed(proof.Window)
-		if !isFarBehind && (transaction.isInPage(&proof.Page) || hasUnread && mayBeClosed) {
+		if transaction.isInPage(&proof.Page) || hasUnread && mayBeClosed {
+			result.IsComplete = b.IsReplaced && unexplainedCount > len(b.Transactions)+maxScanDistance
 			return
 		}
-		if proof.Window != nil && mayBeClosed || transaction.Sequence+ledger.WindowSize < sequenceEnd {
-			closed = append(closed, transaction)
+		isClosed := proof.Window != nil && mayBeClosed || transaction.Sequence+ledger.WindowSize < sequenceEnd
+		if isClosed || transaction.isOld() && proof.IsCurrentFormat {
+			void = append(void, transaction)
 		}
 	}
 	result.IsComplete = true
 	if unexplainedCount > 0 {
-		b.addUnread(proof.End.Count, b.Settled[:ownCount])
-		b.fixLimits()
+		b.addUnknown(proof, ownCount, sequenceEnd)
 	}
-	for _, transaction := range closed {
+	if ownCount > 0 {
+		b.TakeoverSequence = 0
+	}
+	for _, transaction := range void {
 		b.releaseRows(proof.Packet, transaction)
 	}
 	b.Base, b.BaseSequenceEnd, b.Settled = proof.End, sequenceEnd, b.Settled[ownCount:]
+	if b.IsUpgrading && proof.IsCurrentFormat {
+		b.finishUpgrade()
+	}
+}
+
+// addUnknown accounts for entries between Base and the proof's end that the Book did not sign. The first ownCount of
+// Settled are the others. Only a wallet that is taking over tolerates them, and only before its own.
+func (b *Book) addUnknown(proof *Proof, ownCount int, sequenceEnd uint64) {
+	b.UnknownEnd, b.UnknownHeight = proof.End.Count-uint64(ownCount), proof.MaxHeight
+	isTolerated := b.TakeoverSequence > 0 && sequenceEnd <= b.NextSequence && (ownCount == 0 || b.Settled[0].Index == b.UnknownEnd)
+	b.IsReplaced = b.IsReplaced || !isTolerated
+}
+
+// finishUpgrade follows the first accounted proof of format 5. An earlier release could sign any number of codes
+// without a proof. Their numbers are free again, or the wallet could not sign within its limit.
+func (b *Book) finishUpgrade() {
+	if b.IsUpgrading = false; len(b.Transactions) == 0 && b.NextSequence >= b.BaseSequenceEnd+ledger.WindowSize {
+		b.NextSequence = b.BaseSequenceEnd
+	}
 }
 
 func (t *Transaction) mayBeClosed(window *ledger.SequenceWindow) bool {
@@ -312,10 +261,4 @@ func (t *Transaction) mayBeClosed(window *ledger.SequenceWindow) bool {
 
 func (t *Transaction) isInPage(page *ledger.Page) bool {
 	return slices.ContainsFunc(page.Sent, func(entry ledger.SentEntry) bool { return entry.Sequence == t.Sequence })
-}
-
-// IsSending reports whether this phone still sends a transaction with sequence.
-func (b *Book) IsSending(sequence uint64) bool {
-	transaction := b.findTransaction(sequence)
-	return transaction != nil && b.isSentByPhone(transaction)
 }
