@@ -87,6 +87,24 @@ format 5 is therefore void, and any proof from such a block that lacks it shows 
 | Latest list | The ledger refuses rows that the latest list paid | It knows no list of formats 2 and 3, and a part of the list would be paid before the question |
 | | A pointer to it in the leaf | 40 B in every statement, for a read that is rare |
 
+## Cost in the ledger
+
+`BenchmarkPeakBlock/60000` has 30,000 single payments. These are the fastest of twenty executions in each of three alternating runs, on one
+core of a busy machine.
+
+| | 0.4.0 | format 5 |
+|---|---|---|
+| `ExecuteChunks` | 73, 73, 74 ms | 47, 43, 48 ms |
+| Signed body | 2.50 MB | 2.41 MB |
+| Snapshot | 13.5 MB | 14.1 MB |
+
+An order has one entry and one hash, where it had two records and eight hashes. The snapshot grows by each account's horizon entry.
+
+The first version compared each row with every recorded row of its ID and recipient. A payer who fills the log with one recipient then
+cost 40 ms for each transaction (`BenchmarkWorstOrder`), so 100 phones could have stalled the rounds. A cap on the compared rows would
+have refused honest lists too. Now a row that overlaps another of its own transaction is refused, which no wallet signs. The remaining rows
+are disjoint, so one binary search for each record finds its matches, and the same case takes 4.4 ms.
+
 ## The smaller request and the confirmation
 
 Nothing above depends on the size of a packet or on the form of a proof. The wallet packs rows until `ComputeSize` reaches the

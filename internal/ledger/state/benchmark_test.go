@@ -1,6 +1,7 @@
 package state
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -34,7 +35,7 @@ func buildPeakBlock(b *testing.B, accountCount int) (*fixture, []byte) {
 		var data []byte
 		for range accountCount / 2 {
 			contents := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Account: drawSender(), Outputs: []ledger.Output{{Recipient: drawRecipient(), Amount: 1 + random.Uint64N(1000)}}}
-			contents.Orders = []ledger.OrderPart{{ID: ledger.OrderID{byte(height), byte(len(data)), byte(len(data) >> 8), byte(len(data) >> 16)}, RowCount: 1}}
+			contents.Orders = []ledger.OrderPart{{ID: ledger.OrderID(binary.LittleEndian.AppendUint64(nil, uint64(len(data))<<8|height)), RowCount: 1}}
 			if height > warmUpCount {
 				data = append(data, f.signNext(contents)...)
 				continue
@@ -167,5 +168,26 @@ func BenchmarkPayout(b *testing.B) {
 				b.Fatalf("paid %d rows, expected %d", summary.PaidCount, rowCount)
 			}
 		})
+	}
+}
+
+// BenchmarkWorstOrder executes one transaction whose rows may each overlap every row in its account's log.
+func BenchmarkWorstOrder(b *testing.B) {
+	f := newFixture(b, 2, 1_000_000)
+	signNextPart := func() ledger.Transaction {
+		order := newList(1, slices.Repeat([]uint64{1, 1}, ledger.MaxTaggedRows)...)
+		for index := range order.Orders[0].Offsets {
+			order.Orders[0].Offsets[index] += f.sequences[0] * ledger.MaxTaggedRows
+		}
+		return f.signNext(ledger.UnsignedTransaction(order))
+	}
+	for b.Loop() {
+		b.StopTimer()
+		for f.sequences[0] < 3*ledger.RememberedCount {
+			f.commitBlock(signNextPart())
+		}
+		batch := f.checkTransactions(signNextPart())
+		b.StartTimer()
+		f.executeBatches(testMaxBodyBytes, batch)
 	}
 }

@@ -48,7 +48,9 @@ type executor struct {
 	// parentOrders is the state's table, or an empty one if the block drops that.
 	parentOrders *orderTable
 	matches      orderMatches
-	entryBody    []byte // a buffer
+	// recordedRows and entryBody are buffers for the current part.
+	recordedRows []orderRow
+	entryBody    []byte
 	editor       *system.Editor
 	contents     ledger.UnsignedTransaction // of the current transaction
 	outcomes     []ledger.Outcome           // of the current transaction

@@ -96,6 +96,16 @@ func TestListPaysEachRowOnceInAnyOrderAndAnyParts(t *testing.T) {
 	f.requireBalances(48, 140, 105, 107)
 }
 
+func TestOverlappingRowsOfOneTransactionPayOnce(t *testing.T) {
+	f := newFixture(t, 3, 100)
+	order := newList(1, 1, 10, 2, 5, 1, 10, 1, 3)
+	order.Orders[0].Offsets = []uint64{0, 0, 9, 10}
+	f.requireOrder(order, paidNow, paidNow, conflicting, paidNow)
+	order = newSingle(2, 1, 1)
+	order.Outputs, order.Orders = buildRows(1, 1, 2, 1), slices.Repeat(order.Orders, 2)
+	f.requireOrder(order, paidNow, conflicting)
+}
+
 func TestEditedListPaysNoRecipientMoreThanItsTotal(t *testing.T) {
 	f := newFixture(t, 2, 25)
 	f.requireOrder(newList(1, 1, 10, 1, 20), paidNow, unfunded)

@@ -52,3 +52,34 @@ func TestLargeBlocksKeepTheirRootsAndResults(t *testing.T) {
 		}
 	}
 }
+
+// The expected digest comes from release 0.4.0.
+func TestFormat4OrdersKeepTheirRootsAndResults(t *testing.T) {
+	const expected = "5e04808a3889ac01deb3f374e64acc2bde093869a6f009daad8e0121b4b8fa82"
+	f, random := newFormatFixture(t, chain.Format4, 4, 3000), rand.New(rand.NewPCG(9, 10))
+	var digest chain.Hash
+	for range 60 {
+		var transactions []ledger.Transaction
+		for range 20 {
+			contents := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Account: random.Uint32N(2)}
+			contents.Check, contents.KnownCount = ledger.Check(random.IntN(4)*random.IntN(2)), uint8(f.sequences[contents.Account]-random.Uint64N(3))
+			for range 1 + random.IntN(2) {
+				part := ledger.Part{Tag: ledger.OrderTag{byte(random.IntN(200))}, RowCount: 1 + random.IntN(2)*random.IntN(9), IsCancelled: random.IntN(9) == 0}
+				if part.RowCount == 1 && random.IntN(4) > 0 {
+					part.ID, part.IsForced = ledger.OrderID{1, byte(random.IntN(200))}, random.IntN(9) == 0
+				}
+				for range part.RowCount {
+					contents.Outputs = append(contents.Outputs, ledger.Output{Recipient: random.Uint32N(5), Amount: 1 + random.Uint64N(2)})
+				}
+				contents.Parts = append(contents.Parts, part)
+			}
+			transactions = append(transactions, f.signNext(contents))
+		}
+		f.commitBlock(transactions...)
+		last := f.blocks[len(f.blocks)-1]
+		digest = chain.ComputeHash("test", slices.Concat(digest[:], last.AccountRoot[:], last.Results, f.state.EncodeSnapshot()))
+	}
+	if digest.String() != expected {
+		t.Errorf("the digest is %s, expected %s", digest, expected)
+	}
+}

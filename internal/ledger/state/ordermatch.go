@@ -1,0 +1,123 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"sort"
+
+	"github.com/bilvana/mixledger/internal/ledger"
+)
+
+// This file compares the rows of a transaction with its account's log. The rows that it compares do not overlap each
+// other, and neither do those of an entry, so the work is linear in the size of the log whatever a payer signs.
+
+// rowMatch is a row of the current transaction, and what the log says about it.
+type rowMatch struct {
+	orderRow
+	after uint64
+	// isPaid reports an equal paid row. isConflicting reports any overlapping row that is paid, or is in this transaction.
+	isPaid, isConflicting bool
+	// refusal is the state of the latest overlapping row from the sent index after on, or rowPaid if none was refused.
+	refusal      rowState
+	refusalIndex uint64
+}
+
+// orderMatches holds what the account's log says about the orders of the current transaction.
+type orderMatches struct {
+	rows []rowMatch
+	// disjoint points into rows, and is sorted by ID, recipient and offset.
+	disjoint []*rowMatch
+	// firstBytes has the bit of each ID's first byte modulo 64, which saves most entries a search.
+	firstBytes uint64
+	// recordedIDs holds the IDs with an entry, and wholeLists those with entryStartsList.
+	recordedIDs, wholeLists []ledger.OrderID
+}
+
+// loadMatches reads the log once for all parts of the current transaction.
+func (e *executor) loadMatches(edit *orderEdit) {
+	matches, parts := &e.matches, e.contents.Orders
+	matches.setRows(&e.contents, e.peekAccount(edit.account).Sent.Count)
+	for index := edit.rotationCount; index <= newerGeneration; index++ {
+		generation := &e.parentOrders.getLog(edit.account).generations[index]
+		if slices.ContainsFunc(parts, func(part ledger.OrderPart) bool { return generation.mayHaveStored(getFilterKey(part.ID)) }) {
+			matches.compareEntries(e.parentOrders.readGeneration(edit.account, index))
+		} else {
+			matches.compareEntries(generation.pending)
+		}
+	}
+	matches.compareEntries(e.orders.added[edit.firstAdded:])
+}
+
+func (m *orderMatches) setRows(contents *ledger.UnsignedTransaction, sentIndex uint64) {
+	*m = orderMatches{m.rows[:0], m.disjoint[:0], 0, m.recordedIDs[:0], m.wholeLists[:0]}
+	for partIndex := range contents.Orders {
+		part := &contents.Orders[partIndex]
+		m.firstBytes |= 1 << (part.ID[0] % 64)
+		for index := range part.RowCount {
+			row := orderRow{Output: contents.Outputs[len(m.rows)], offset: part.GetOffset(index), sentIndex: sentIndex, id: part.ID, isList: part.IsList}
+			m.rows = append(m.rows, rowMatch{orderRow: row, after: part.After})
+		}
+	}
+	for index := range m.rows {
+		m.disjoint = append(m.disjoint, &m.rows[index])
+	}
+	slices.SortStableFunc(m.disjoint, func(a, b *rowMatch) int {
+		return cmp.Or(bytes.Compare(a.id[:], b.id[:]), cmp.Compare(a.Recipient, b.Recipient), cmp.Compare(a.offset, b.offset))
+	})
+	var previous *rowMatch
+	m.disjoint = slices.DeleteFunc(m.disjoint, func(row *rowMatch) bool {
+		if row.isConflicting = previous != nil && previous.overlaps(&row.orderRow); !row.isConflicting {
+			previous = row
+		}
+		return row.isConflicting
+	})
+}
+
+func (m *orderMatches) compareEntries(records recordList) {
+	for entry := range records.listEntries() {
+		if m.firstBytes>>(entry[0]%64)&1 == 0 {
+			continue
+		}
+		id := entry.getID()
+		first, found := slices.BinarySearchFunc(m.disjoint, id, func(row *rowMatch, id ledger.OrderID) int { return bytes.Compare(row.id[:], id[:]) })
+		if !found {
+			continue
+		}
+		flags, _ := entry.readHeader()
+		m.noteEntry(id, flags&entryStartsList != 0)
+		rows := m.disjoint[first:]
+		rows = rows[:sort.Search(len(rows), func(index int) bool { return rows[index].id != id })]
+		for recorded := range entry.listRows() {
+			compareRecorded(rows, &recorded)
+		}
+	}
+}
+
+// compareRecorded updates the rows that overlap recorded. They are consecutive in rows, which have its ID.
+func compareRecorded(rows []*rowMatch, recorded *orderRow) {
+	first := sort.Search(len(rows), func(index int) bool {
+		row := rows[index]
+		return !row.isList || !recorded.isList || row.Recipient > recorded.Recipient ||
+			row.Recipient == recorded.Recipient && row.offset+row.Amount > recorded.offset
+	})
+	for _, row := range rows[first:] {
+		switch {
+		case !row.overlaps(recorded):
+			return
+		case recorded.state == rowPaid:
+			row.isPaid, row.isConflicting = row.isPaid || row.Output == recorded.Output && row.offset == recorded.offset, true
+		case recorded.sentIndex >= max(row.after, row.refusalIndex):
+			row.refusal, row.refusalIndex = recorded.state, recorded.sentIndex
+		}
+	}
+}
+
+func (m *orderMatches) noteEntry(id ledger.OrderID, startsList bool) {
+	if !slices.Contains(m.recordedIDs, id) {
+		m.recordedIDs = append(m.recordedIDs, id)
+	}
+	if startsList {
+		m.wholeLists = append(m.wholeLists, id)
+	}
+}
