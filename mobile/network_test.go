@@ -81,7 +81,11 @@ func TestCarriedSaleAndBalanceQuery(t *testing.T) {
 		order := NewOrder("favour")
 		must(0, order.AddRow(ledger.FormatAccount(2), 1))
 		order.SetCarried(true)
-		favour := decodeJSON[wallet.ScanResult](seller.Scan(decodeJSON[client.Payment](buyer.Pay(order)).Code)).Carried
+		favourCode := decodeJSON[client.Payment](buyer.Pay(order)).Code
+		if result := decodeJSON[wallet.ScanResult](seller.Scan(favourCode)); result.Unsent == nil || result.Carried != nil {
+			t.Fatalf("Scan returned %+v, expected an unsent code", result)
+		}
+		favour := decodeJSON[wallet.ScanResult](seller.Carry(favourCode)).Carried
 		must(0, seller.DiscardCarried(favour.ID))
 		requireKind(t, getError(seller.GetCarried(favour.ID)), "unknown_payment")
 	})

@@ -30,11 +30,17 @@ func (w *Wallet) ListSales() (string, error) {
 	return encodeResult(callUnlessForked(w, func(s *wallet.Session) ([]wallet.Sale, error) { return s.ListSales(), nil }))
 }
 
-// Scan acts on any code, and returns JSON with its kind and one of: request, which is only parsed; payment, which a
-// receipt has settled; sale, which a payment code answers; or carried, for any other code that this wallet now
-// carries. The answer to a balance code has only its kind, and updates GetBalance.
+// Scan acts on any code but moves no money, and returns JSON with its kind and one of: request, which is only parsed;
+// payment, which a receipt has settled; unsent, for a new payment code, which needs Carry; sale, which a known payment
+// code answers; or carried, for any other code that this wallet carries. The answer to a balance code has only its kind,
+// and updates GetBalance.
 func (w *Wallet) Scan(text string) (string, error) {
 	return encodeResult(callUnlessForked(w, func(s *wallet.Session) (wallet.ScanResult, error) { return s.Scan(text) }))
+}
+
+// Carry is Scan once the user has agreed to send the payment that Scan returned as unsent.
+func (w *Wallet) Carry(text string) (string, error) {
+	return encodeResult(callUnlessForked(w, func(s *wallet.Session) (wallet.ScanResult, error) { return s.Carry(text) }))
 }
 
 // GetCarried returns one client.Carried as JSON.

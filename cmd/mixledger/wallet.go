@@ -179,9 +179,8 @@ func (c *walletPhraseCommand) Run(ctx context.Context) error {
 }
 
 type walletRunCommand struct {
-	Listen     netip.AddrPort `default:"127.0.0.1:0" help:"Loopback address of the page; port 0 selects the last run's, or a free one."`
-	NewAddress bool           `help:"Give the page a new address, so that the old one stops working."`
-	Offline    bool           `help:"Send nothing. Codes, receipts and the history still work."`
+	Listen  netip.AddrPort `default:"127.0.0.1:0" help:"Loopback address of the page; port 0 selects a free one."`
+	Offline bool           `help:"Send nothing. Codes, receipts and the history still work."`
 	walletFlag
 }
 
@@ -190,7 +189,7 @@ func (c *walletRunCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return walletweb.Run(ctx, unlocked, walletweb.Options{Address: c.Listen, RenewsAddress: c.NewAddress, IsOffline: c.Offline, OnReady: func(url string) {
+	return walletweb.Run(ctx, unlocked, walletweb.Options{Address: c.Listen, IsOffline: c.Offline, OnReady: func(url string) {
 		fmt.Fprintf(standardOutput, "Account %s is running. Open this address, and show it to nobody:\n%s\n", ledger.FormatAccount(unlocked.Credentials.Account), url)
 	}})
 }

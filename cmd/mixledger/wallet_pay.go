@@ -346,19 +346,21 @@ func (c *walletBalanceCommand) Run(ctx context.Context) error {
 		}
 		return c.printCode(reply.Code, map[string]string{"code": reply.Code})
 	}
+	var first *wallet.Reply
 	reply, err := wallet.WaitForReply(ctx, c.Directory, wallet.Command{Action: wallet.ActionRefresh}, c.Wait, func(reply *wallet.Reply) bool {
-		return !reply.Balance.QueryPending || reply.IsOffline
+		first = cmp.Or(first, reply)
+		return reply.HasAnswered(first) || reply.IsOffline
 	})
 	if err != nil {
 		return err
 	}
 	switch {
-	case c.Wait <= 0:
+	case c.Wait <= 0 || reply.HasAnswered(first):
 	case reply.IsOffline:
 		err = errors.New("the wallet is offline, so the balance shown is the last verified one; pass --carry to ask through another wallet")
 	case reply.Balance.QueryDelayed:
 		err = errors.New("the check is delayed after an outage, and the balance shown is the last verified one; repeat the command to send it at once")
-	case reply.Balance.QueryPending:
+	default:
 		err = errors.New("no answer yet; the wallet keeps asking, and the balance shown is the last verified one")
 	}
 	if c.JSON {

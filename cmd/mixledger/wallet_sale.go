@@ -140,11 +140,21 @@ func (f *scanFlags) submitCode(ctx context.Context, command wallet.Command) (err
 	if command.Text, err = readCode(ctx, f.Code...); err != nil {
 		return err
 	}
-	reply, err := wallet.WaitForReply(ctx, f.Directory, command, f.Wait, func(reply *wallet.Reply) bool {
+	isDone := func(reply *wallet.Reply) bool {
 		carried := getCarried(reply.Scan)
 		isUndated := reply.Scan.Sale != nil && reply.Scan.Sale.IsUndated && !reply.Scan.Sale.IsRescanned
 		return carried == nil || carried.Status.IsFinal() && !isUndated || reply.IsOffline
-	})
+	}
+	reply, err := wallet.WaitForReply(ctx, f.Directory, command, f.Wait, isDone)
+	if err == nil && reply.Scan.Unsent != nil {
+		code := reply.Scan.Unsent
+		question := fmt.Sprintf("This code pays %s from %s to %s. Send it?", reply.FormatAmount(code.Amount), code.Sender, code.Recipient)
+		if err := console.Confirm(ctx, question, false); err != nil {
+			return err
+		}
+		command.Action = wallet.ActionCarry
+		reply, err = wallet.WaitForReply(ctx, f.Directory, command, f.Wait, isDone)
+	}
 	if reply == nil {
 		return addRemedy(err)
 	}
@@ -250,8 +260,14 @@ func printSale(reply *wallet.Reply, isJSON bool) error {
 	return nil
 }
 
-type walletScanCommand struct{ scanFlags }
+type walletScanCommand struct {
+	scanFlags
+	Yes bool `help:"Carry a payment code without asking."`
+}
 
 func (c *walletScanCommand) Run(ctx context.Context) error {
+	if c.Yes {
+		return c.submitCode(ctx, wallet.Command{Action: wallet.ActionCarry})
+	}
 	return c.submitCode(ctx, wallet.Command{Action: wallet.ActionScan})
 }

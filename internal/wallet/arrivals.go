@@ -34,6 +34,35 @@ type Arrival struct {
 	IsOld bool `json:"old,omitempty"`
 }
 
+// UnacceptedPayment was made from the request of the sale with SaleID, and pays no sale until the seller accepts it there.
+type UnacceptedPayment struct {
+	Arrival
+	SaleID        string    `json:"sale_id"`
+	SaleCreatedAt time.Time `json:"sale_created_at"`
+}
+
+// ListUnacceptedPayments returns those of sales. Its buyer believes each to be a purchase, whichever sale is shown.
+func ListUnacceptedPayments(sales []Sale) (payments []UnacceptedPayment) {
+	for _, sale := range slices.Backward(sales) {
+		for _, arrival := range slices.Concat(sale.Arrivals, sale.OtherArrivals) {
+			isListed := slices.ContainsFunc(payments, func(listed UnacceptedPayment) bool { return listed.ID == arrival.ID })
+			if arrival.NamesSale && sale.CanAccept(arrival) && !isListed {
+				payments = append(payments, UnacceptedPayment{arrival, sale.ID, sale.CreatedAt})
+			}
+		}
+	}
+	return payments
+}
+
+// listPaymentsOfOtherSales returns the unaccepted payments that sale does not list.
+func (s *Session) listPaymentsOfOtherSales(sale Sale) []UnacceptedPayment {
+	isListed := make(map[string]bool)
+	for _, arrival := range slices.Concat(sale.Arrivals, sale.OtherArrivals) {
+		isListed[arrival.ID] = true
+	}
+	return slices.DeleteFunc(ListUnacceptedPayments(s.listSales("", 0)), func(payment UnacceptedPayment) bool { return isListed[payment.ID] })
+}
+
 func namesSale(arrival Arrival) bool { return arrival.NamesSale }
 
 func formatArrivalID(payment client.IncomingPayment) string {
@@ -198,6 +227,11 @@ func (s *Session) selectArrival(sale Sale, selector string) (*client.IncomingPay
 	case 0:
 		if slices.ContainsFunc(s.listPaymentsOfUnknownSales(sale), isSelected) {
 			return nil, NewError(KindNoArrival, "error.arrival_of_unknown_sale")
+		}
+		for _, payment := range s.listPaymentsOfOtherSales(sale) {
+			if isSelected(payment.Arrival) {
+				return nil, NewError(KindNoArrival, "error.arrival_of_other_sale", payment.SaleID)
+			}
 		}
 		return nil, NewError(KindNoArrival, "error.no_arrival")
 	case 1:

@@ -15,7 +15,7 @@ func TestCarriedCheckGivesANewBalanceAfterAnUnfinishedOne(t *testing.T) {
 		const paymentCount = 24 // A page ends after 16 blocks.
 		owner, output := openSession(s.t, buildPhoneConfig(s.Network, 2), true), ledger.Output{Recipient: 2, Amount: 1}
 		carryQuery := func(code string) ScanResult {
-			id := must(s.seller.Scan(code)).Carried.ID
+			id := must(s.seller.Carry(code)).Carried.ID
 			s.WaitUntil("the query has an answer", time.Minute, func() bool { return must(s.seller.Client.GetCarried(id)).Status.IsFinal() })
 			return must(owner.Scan(must(s.seller.Client.GetCarried(id)).ReceiptCode))
 		}

@@ -38,6 +38,7 @@ const (
 	ActionCollectFurther    Action = "collect_further"    // as ActionCollect
 	ActionCloseSale         Action = "close_sale"         // Key, and the selector of an arrival, if any, in Text
 	ActionScan              Action = "scan"               // Text
+	ActionCarry             Action = "carry"              // Text
 	ActionGetCarried        Action = "get_carried"        // Key
 )
 
@@ -79,6 +80,12 @@ func (r *Reply) SummarizePayment() Summary {
 		summary.Detail = joinSentences(summary.Detail, r.translate("detail.later_payments", strings.Join(r.LaterKeys, ", ")))
 	}
 	return summary
+}
+
+// HasAnswered reports whether r answers the ActionRefresh that had the reply first. A watched sale starts the next
+// query at once, so a reading of a later block counts too. The block after the phone's last may precede the request.
+func (r *Reply) HasAnswered(first *Reply) bool {
+	return !r.Balance.QueryPending || first.Health.Ready && r.Balance.IncomingHeight > first.Health.Height+1
 }
 
 // buildPoll returns the command that reads the subject of r again.
@@ -146,6 +153,8 @@ func (s *Session) executeCommand(command Command) (reply Reply, err error) {
 		reply.Scan.Sale, err = getPointer(s.CloseSale(command.Key, command.Text))
 	case ActionScan:
 		reply.Scan, err = s.Scan(command.Text)
+	case ActionCarry:
+		reply.Scan, err = s.Carry(command.Text)
 	case ActionGetCarried:
 		reply.Scan.Carried, err = getPointer(s.Client.GetCarried(command.Key))
 	default:

@@ -136,7 +136,7 @@ func TestPaymentOfASaleThatLeftTheHistoryPaysNoOther(t *testing.T) {
 					Key: fmt.Sprint(len(s.buyer.Client.ListPayments())), IsCarried: true,
 					Outputs: []ledger.Output{{Recipient: 2, Amount: 1}},
 				}))
-				id := must(s.seller.Scan(other.Code)).Carried.ID
+				id := must(s.seller.Carry(other.Code)).Carried.ID
 				s.WaitUntil("the other code", func() bool { return must(s.seller.Client.GetCarried(id)).Status.IsFinal() })
 			}
 		},
@@ -234,7 +234,7 @@ func TestPaidSaleDoesNotReopenAfterAFurtherCodeIsDiscarded(t *testing.T) {
 				}
 				later := must(seller.CreateSale(1))
 				collectAndWait(n, seller, later, signSaleCode(buyer, later).Code)
-				if result := must(seller.Scan(code)); result.Sale != nil {
+				if result := must(seller.Carry(code)); result.Sale != nil {
 					n.WaitUntil("the outcome", func() bool { return !must(seller.GetSale(sale.ID)).IsOpen() })
 					t.Errorf("the spent code gave the sale %+v, expected none", must(seller.GetSale(sale.ID)))
 				}
@@ -317,7 +317,7 @@ func TestFailedCommitDoesNotLetACodePayItsSaleAgain(t *testing.T) {
 				n.WaitUntil("the payment", func() bool { return must(seller.GetSale(sale.ID)).IsPaid })
 				later := must(seller.CreateSale(1))
 				collectAndWait(n, seller, later, signSaleCode(buyer, later).Code)
-				if result := must(seller.Scan(code)); result.Sale != nil {
+				if result := must(seller.Carry(code)); result.Sale != nil {
 					t.Errorf("the spent code gave the sale %+v, expected none", result.Sale)
 				}
 			})

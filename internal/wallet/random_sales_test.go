@@ -87,7 +87,7 @@ func (m *saleModel) signCode(sale Sale) {
 func (m *saleModel) showCode(code signedCode) {
 	var err error
 	if m.random.IntN(2) == 0 {
-		_, err = m.seller.Scan(code.payment.Code)
+		_, err = m.seller.Carry(code.payment.Code)
 	} else {
 		_, err = m.seller.CollectFromFurtherBuyer(code.payment.Code)
 	}

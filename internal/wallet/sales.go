@@ -82,7 +82,9 @@ type Sale struct {
 	// sale, and those of further buyers.
 	OtherArrivals []Arrival               `json:"other_arrivals,omitempty"`
 	Accepted      *client.IncomingPayment `json:"accepted,omitempty"`
-	IsClosed      bool                    `json:"closed,omitempty"` // by the seller, without a payment
+	// PaymentsOfOtherSales is set by PollSale only. The buyer at the till may have scanned an earlier request.
+	PaymentsOfOtherSales []UnacceptedPayment `json:"payments_of_other_sales,omitempty"`
+	IsClosed             bool                `json:"closed,omitempty"` // by the seller, without a payment
 	// IsRescanned marks the result of Collect for a code that this wallet already knew to be paid.
 	IsRescanned bool `json:"rescanned,omitempty"`
 	// IsUndated marks a paid sale of an earlier session until the incoming payments show whether its code was paid
@@ -304,8 +306,9 @@ func (s *Session) PollSale(id string) (Sale, error) {
 		return Sale{}, err
 	}
 	sale, err := s.GetSale(id)
+	sale.PaymentsOfOtherSales = s.listPaymentsOfOtherSales(sale)
 	if sale.IsUndated && s.Client.GetHealth().Ready {
-		err = s.Client.RequestIncoming()
+		err = s.pollIncoming()
 	}
 	return sale, err
 }
@@ -370,15 +373,22 @@ func (s *Session) DiscardCarried(id string) error {
 	return s.Client.DiscardCarried(id)
 }
 
-// WatchSale asks for the incoming payments while sale is new and has no usable code, since its buyer may pay directly.
-// It reports whether it still does.
+// WatchSale asks for the incoming payments while sale is new, since any buyer who has scanned its request may pay
+// directly. It pauses while a code is being sent, which needs the packets. It reports whether it watches.
 func (s *Session) WatchSale(sale Sale) (bool, error) {
-	isUnconfirmed := sale.Carried != nil && sale.Carried.Status == client.StatusUnconfirmed
-	isUnpaid := sale.IsWaitingForBuyer() || sale.hasFailedCode() || isUnconfirmed
-	if !isUnpaid || !s.Client.GetHealth().Ready || time.Since(sale.phoneTime) > saleWatchDuration {
+	isSending := sale.Carried != nil && sale.Carried.Status == client.StatusSent
+	if isSending || !s.Client.GetHealth().Ready || time.Since(sale.phoneTime) > saleWatchDuration {
 		return false, nil
 	}
-	return true, s.Client.RequestIncoming()
+	return true, s.pollIncoming()
+}
+
+// pollIncoming asks for the incoming payments unless a query is in progress, so that every query ends.
+func (s *Session) pollIncoming() error {
+	if balance := s.Client.GetBalance(); balance.QueryPending && !balance.QueryDelayed {
+		return nil
+	}
+	return s.Client.RequestIncoming()
 }
 
 // RefreshAfterSales returns the total of the paid sales that are newer than the balance, and asks for a balance that
@@ -394,8 +404,8 @@ func (s *Session) RefreshAfterSales(sales []Sale) (total uint64, err error) {
 			}
 		}
 	}
-	if isStale && (!balance.QueryPending || balance.QueryDelayed) && s.Client.GetHealth().Ready {
-		err = s.Client.RequestIncoming()
+	if isStale && s.Client.GetHealth().Ready {
+		err = s.pollIncoming()
 	}
 	return total, err
 }

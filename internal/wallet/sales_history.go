@@ -29,7 +29,7 @@ func (s *Session) CreateSale(value uint64) (Sale, error) {
 	isOpen := make(map[string]bool)
 	for _, sale := range s.listSales("", 0) {
 		// Without its sale, a payment that names it would become an arrival of other sales.
-		if sale.IsOpen() || slices.ContainsFunc(sale.Arrivals, sale.CanAccept) || slices.ContainsFunc(sale.OtherCodes, isOpenCode) {
+		if sale.IsOpen() || len(ListUnacceptedPayments([]Sale{sale})) > 0 || slices.ContainsFunc(sale.Arrivals, sale.CanAccept) || slices.ContainsFunc(sale.OtherCodes, isOpenCode) {
 			isOpen[sale.requestID] = true
 		}
 	}

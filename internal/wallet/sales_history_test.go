@@ -188,10 +188,10 @@ func TestCodeMovesMoneyOnlyForTheSaleThatTheSellerMeans(t *testing.T) {
 			_, err := s.seller.executeCommand(Command{Action: ActionCollectFurther, Key: id, Text: code})
 			requireKind(s.t, err, KindWrongSale)
 		}
-		_, err := s.seller.Scan(code)
+		_, err := s.seller.Carry(code)
 		requireKind(s.t, err, KindSaleFinished)
 		pruneSales(s.seller)
-		_, err = s.seller.Scan(code)
+		_, err = s.seller.Carry(code)
 		requireKind(s.t, err, KindUnknownSale)
 		time.Sleep(time.Minute)
 		s.ExpectSpent(2, 0)

@@ -62,7 +62,7 @@ func TestSaleIsPaidOnlyByItsOwnCode(t *testing.T) {
 		next := must(seller.CreateSale(250))
 		_, err = seller.Collect("", payment.Code)
 		requireKind(t, err, KindWrongSale)
-		result := must(seller.Scan(payment.Code))
+		result := must(seller.Carry(payment.Code))
 		if text := seller.GetOverview().FormatCarried(*result.Carried); result.Sale != nil || !strings.Contains(text, "Already paid, by "+FormatTime(result.Carried.Time)) || must(seller.GetSale(next.ID)).IsPaid {
 			t.Errorf("an old code gave %+v: %s", result, text)
 		}
@@ -77,7 +77,7 @@ func TestArrivalsAreNewDirectPayments(t *testing.T) {
 		buyer, carriedBuyer, seller := n.OpenPhone(0), openSession(t, n.GetPhoneConfig(2), true), openSession(t, n.GetPhoneConfig(1), false)
 		n.ConfirmPayment(buyer, "yesterday", 1, 5)
 		previous, sale := must(seller.CreateSale(5)), must(seller.CreateSale(5))
-		if result := must(seller.Scan(must(carriedBuyer.Pay(must(ParseOrder(testCurrency, previous.Request, "")))).Code)); result.Sale.ID != previous.ID {
+		if result := must(seller.Carry(must(carriedBuyer.Pay(must(ParseOrder(testCurrency, previous.Request, "")))).Code)); result.Sale.ID != previous.ID {
 			t.Fatalf("the code was matched with %+v", result.Sale)
 		}
 		n.ConfirmPayment(buyer, "today", 1, 5)

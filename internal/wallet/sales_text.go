@@ -65,7 +65,7 @@ func (s Snapshot) DescribeCarried(carried client.Carried) Notice {
 		if carried.Recipient.String() == s.Account {
 			advice = s.translate("carried.accept")
 		}
-		return s.buildNotice(noticeKind{"Carried", "status.moved", ToneWarning}, s.translate("carried.moved"), advice)
+		return s.buildNotice(noticeMoved, s.translate("carried.moved"), advice)
 	case carried.Status == client.StatusConfirmed || carried.AlreadyPaid:
 		return s.describeSpentCode(carried)
 	}
@@ -108,6 +108,10 @@ func (s Snapshot) FormatSale(sale Sale) string {
 			text += fmt.Sprintf("  %s: %s from %s, %s: %s\n", arrival.ID, s.FormatAmount(arrival.Amount), arrival.Sender,
 				formatIncomingTime(arrival.IncomingPayment), s.DescribeArrival(arrival).Label)
 		}
+	}
+	for _, payment := range sale.PaymentsOfOtherSales {
+		text += fmt.Sprintf("  %s: %s from %s is for your sale %s, and is not accepted yet\n", payment.ID, s.FormatAmount(payment.Amount),
+			payment.Sender, payment.SaleID)
 	}
 	for _, payment := range sale.ExcessPayments {
 		text += "  " + s.translate("sale.excess", s.FormatAmount(payment.Amount)) + "\n"

@@ -115,7 +115,7 @@ func (s *Session) prepareForCode(requestID string, buyer client.Account, isFurth
 type CodeCheck struct {
 	// Code has a Status if the wallet carries it, and otherwise holds only its claims.
 	Code client.Carried
-	// Sale is the wallet's sale that the code names, or nil.
+	// Sale is the wallet's sale that the code names, or nil. Its status may be that of another buyer's payment.
 	Sale *Sale
 	// IsForThisAccount is set if the code claims to pay this wallet from its sender's own money.
 	IsForThisAccount bool
@@ -160,22 +160,33 @@ func (s *Session) explainWrongSale(saleID string, known client.Carried) error {
 	return client.ErrWrongSale
 }
 
-// ScanResult is what Scan did with a code. A balance answer sets only Kind and the last two fields.
+// ScanResult is what Scan or Carry did with a code. A balance answer sets only Kind and the last two fields.
 type ScanResult struct {
 	Kind    CodeKind        `json:"kind"`
 	Request *Request        `json:"request,omitempty"` // parsed, and not paid
 	Payment *client.Payment `json:"payment,omitempty"` // this wallet's own, which the receipt settled
 	Sale    *Sale           `json:"sale,omitempty"`    // which the payment code answers, unless it was paid before
 	Carried *client.Carried `json:"carried,omitempty"` // any other code, which is no payment for a new sale
+	// Unsent holds the claims of a payment code that Scan has not carried. Show them, and pass the text to Carry if the
+	// user agrees.
+	Unsent *client.Carried `json:"unsent,omitempty"`
 	// NextQuery follows an answer if the history needs another one. It is a code for the same phone to carry.
 	NextQuery string `json:"next_query,omitempty"`
 	// HasOldBalance marks an answer that proves no later balance than the wallet had, such as a page of history.
 	HasOldBalance bool `json:"old_balance,omitempty"`
 }
 
-// Scan acts on the code in text: it parses a request, verifies a receipt, or carries a payment or a balance query.
-// It refuses a code for a sale of this account that is paid, closed or unknown.
+// Scan is Carry, except that it moves no money: a payment code that the wallet does not carry yet is only described.
 func (s *Session) Scan(text string) (ScanResult, error) {
+	if check, err := s.CheckCode(text); err == nil && check.Code.Status == "" && !check.Code.IsCancel {
+		return ScanResult{Kind: CodePayment, Unsent: &check.Code}, nil
+	}
+	return s.Carry(text)
+}
+
+// Carry acts on the code in text: it parses a request, verifies a receipt, or carries a payment or a balance query.
+// It refuses a code for a sale of this account that is paid, closed or unknown.
+func (s *Session) Carry(text string) (ScanResult, error) {
 	kind, code, err := FindCode(text)
 	if err != nil {
 		return ScanResult{}, err

@@ -56,7 +56,7 @@ func TestScanTakesNoSecondPaymentForAPaidSale(t *testing.T) {
 				sale := must(seller.CreateSale(0))
 				n.QueryBalance(buyer.Client.(*client.Client))
 				before := n.QueryBalance(seller.Client.(*client.Client))
-				result, err := seller.Scan(test.payAndSign(shop{n, buyer, openSession(t, config, true), seller, sale}))
+				result, err := seller.Carry(test.payAndSign(shop{n, buyer, openSession(t, config, true), seller, sale}))
 				time.Sleep(time.Minute)
 				if received := n.QueryBalance(seller.Client.(*client.Client)) - before; received != 5 {
 					t.Errorf("the seller has received %d, expected 5", received)

@@ -86,20 +86,13 @@ type Session struct {
 type localState struct {
 	Sales       []saleRecord `json:"sales,omitempty"`        // oldest first
 	PayoutNames []string     `json:"payout_names,omitempty"` // as typed; the ledger knows only their hashes
-	Page        PageAddress  `json:"page,omitzero"`
-	Language    string       `json:"language,omitempty"` // of the page; empty follows the browser
+	Language    string       `json:"language,omitempty"`     // of the page; empty follows the browser
 	// Accepted holds the arrivals that sales have accepted. It can outlast those sales.
 	Accepted []client.IncomingPayment `json:"accepted,omitempty"`
 	// Spent holds what identifies the payments of the paid codes that were discarded with their sales.
 	Spent []client.Carried `json:"spent,omitempty"`
 	// UntrackedHeight bounds the payments of the codes that an earlier release discarded, which Spent lacks.
 	UntrackedHeight *uint64 `json:"untracked_height,omitempty"`
-}
-
-// PageAddress is where the wallet page is served. It is stored so that a bookmark survives a restart.
-type PageAddress struct {
-	Host   string `json:"host"` // address:port
-	Secret string `json:"secret"`
 }
 
 // OpenSession opens the client that config describes.
@@ -173,14 +166,6 @@ func (s *Session) updateState(update func(*localState)) error {
 func appendBounded[T any](values []T, value T, limit int) []T {
 	values = values[max(0, len(values)+1-limit):]
 	return append(values[:len(values):len(values)], value)
-}
-
-// GetPageAddress returns the stored address, or the zero value.
-func (s *Session) GetPageAddress() PageAddress { return s.getState().Page }
-
-// SavePageAddress stores address.
-func (s *Session) SavePageAddress(address PageAddress) error {
-	return s.updateState(func(state *localState) { state.Page = address })
 }
 
 // GetLanguage returns the tag of the language that the user chose for the page, or nothing.

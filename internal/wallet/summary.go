@@ -36,6 +36,7 @@ type noticeKind struct {
 
 var (
 	noticeAlreadyPaid = noticeKind{"Already paid", "status.already_paid", ToneWarning}
+	noticeMoved       = noticeKind{"Carried", "status.moved", ToneWarning}
 	noticeOtherAmount = noticeKind{"Mismatched", "status.other_amount", ToneWarning}
 	noticeUnconfirmed = noticeKind{"Unconfirmed", "status.no_answer", ToneWarning}
 
@@ -273,4 +274,13 @@ func (s Snapshot) DescribeRow(row client.Row) Notice {
 		return s.buildNotice(noticeOtherAmount, s.formatReason(row.Reason))
 	}
 	return s.buildNotice(statusNotices[row.Status], s.formatReason(row.Reason))
+}
+
+// DescribeReceiptRow is DescribeRow for a receipt of sender. Only the sender reads "Paid": to anyone else the receipt
+// may be old, or for another account.
+func (s Snapshot) DescribeReceiptRow(row client.Row, sender client.Account) Notice {
+	if notice := s.DescribeRow(row); notice.Tone != ToneSuccess || sender.String() == s.Account {
+		return notice
+	}
+	return s.buildNotice(noticeMoved)
 }

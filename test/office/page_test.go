@@ -9,11 +9,13 @@ import (
 	"image"
 	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/chromedp/chromedp"
 	"github.com/xuri/excelize/v2"
 
 	"github.com/bilvana/mixledger/client"
@@ -103,10 +105,11 @@ func TestEndToEndSaleBetweenTwoCameras(t *testing.T) {
 
 	m.killCommand(buyerProcess)
 	buyer.waitForText("buyer-stopped", "The wallet has stopped")
-	if _, url := m.startWallet("buyer"); url != buyerURL {
-		t.Fatalf("the address changed from %s to %s", buyerURL, url)
+	_, newURL := m.startWallet("buyer")
+	if path.Base(newURL) == path.Base(buyerURL) {
+		t.Fatalf("the addresses %s and %s have one secret", buyerURL, newURL)
 	}
-	buyer.tapTwice("#stopped")
+	buyer.submitSteps(chromedp.Navigate(newURL))
 	buyer.waitForText("buyer-restarted", "Check my money")
 
 	m.runCommand("wallet pay %s --direct --wallet buyer", request)

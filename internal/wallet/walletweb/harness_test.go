@@ -38,7 +38,7 @@ func openPage(t testing.TB, config client.Config) *testPage {
 	session := must(wallet.OpenSession(config, amount.Currency{Code: "XTS", Decimals: 2}))
 	t.Cleanup(func() { _ = session.Client.Close() })
 	page := &testPage{t: t}
-	page.Server = NewServer(session, wallet.PageAddress{Host: "127.0.0.1:8000", Secret: "SECRET"}, func() error { page.wipeCount++; return nil })
+	page.Server = NewServer(session, "127.0.0.1:8000", func() error { page.wipeCount++; return nil })
 	return page
 }
 
@@ -76,7 +76,7 @@ func (p *testPage) serveRequest(request *http.Request) *httptest.ResponseRecorde
 func (p *testPage) openPath(path string, expected ...string) {
 	p.t.Helper()
 	response := p.serveRequest(httptest.NewRequest(http.MethodGet, p.GetURL()+path, nil))
-	if p.path, p.body = path, response.Body.String(); response.Code == http.StatusInternalServerError || strings.Contains(p.body, p.address.Secret) {
+	if p.path, p.body = path, response.Body.String(); response.Code == http.StatusInternalServerError || strings.Contains(p.body, p.secret) {
 		p.t.Fatalf("%s failed, or holds the secret:\n%s", path, p.body)
 	}
 	for _, text := range expected {

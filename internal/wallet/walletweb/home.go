@@ -14,6 +14,7 @@ const homeRowCount = 3
 
 // historyView holds the lists, newest first.
 type historyView struct {
+	unacceptedView
 	// These have no outcome yet.
 	OpenPayments []wallet.Summary
 	OpenSales    []saleRow
@@ -55,7 +56,8 @@ func appendLimited[T any](values []T, value T, limit int, hiddenCount *int) []T 
 
 func (s *Server) buildHistory(snapshot wallet.Snapshot, limit int) historyView {
 	view := historyView{
-		Others: snapshot.OtherPayments[:min(len(snapshot.OtherPayments), limit)],
+		unacceptedView: unacceptedView{Unaccepted: wallet.ListUnacceptedPayments(snapshot.Sales)},
+		Others:         snapshot.OtherPayments[:min(len(snapshot.OtherPayments), limit)],
 	}
 	if limit > homeRowCount {
 		view.Unlisted = snapshot.FormatUnlisted()

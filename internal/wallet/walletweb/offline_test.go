@@ -74,6 +74,7 @@ func TestCodeThatWasSentBeforeItsScanIsAlreadyPaid(t *testing.T) {
 		request, _, scanPath := seller.startSale("2")
 		code := openOfflinePage(t, n, 0).signCode(request)
 		carrier.pasteCode("scan", code)
+		carrier.submitForm("scan", nil, nil)
 		seller.waitForText(n, "Money arrived")
 		seller.pasteCode(scanPath, code)
 		seller.waitForText(n, "Show this receipt")

@@ -113,7 +113,8 @@ func (s *Server) retryPayment(writer http.ResponseWriter, request *http.Request)
 // receiptView is one verified receipt among those of a payment.
 type receiptView struct {
 	client.Receipt
-	Number, Previous, Next, Count int // from 1; Previous and Next are 0 at the ends
+	Number, Previous, Next, Count int  // from 1; Previous and Next are 0 at the ends
+	IsForOthers                   bool // this account is neither its sender nor a recipient
 }
 
 // findReceipt returns the receipt file that request names, and its position.
@@ -128,7 +129,9 @@ func (s *Server) findReceipt(request *http.Request) ([]byte, receiptView, error)
 
 func (s *Server) showReceipt(writer http.ResponseWriter, request *http.Request) {
 	if uploaded := s.drafts.find(request).Receipt; uploaded != nil {
-		s.renderPage(writer, request, "receipt", receiptView{Receipt: *uploaded})
+		account := client.AccountFromIndex(s.session.Account)
+		isOwn := uploaded.Sender == account || slices.ContainsFunc(uploaded.Rows, func(row client.Row) bool { return row.Recipient == account })
+		s.renderPage(writer, request, "receipt", receiptView{Receipt: *uploaded, IsForOthers: !isOwn})
 		return
 	}
 	data, view, err := s.findReceipt(request)

@@ -55,7 +55,7 @@ func TestEachReviewOfOneFormPaysWhatItShowed(t *testing.T) {
 	for amount, path := range paths {
 		page.openPath(path, "Do you want to pay this?", amount)
 		page.submitForm("confirm", nil, nil, amount)
-		page.openPath(path, "already made this payment", amount)
+		page.openPath(path, "started this payment before", amount)
 	}
 	page.requirePaymentCount(2)
 }

@@ -61,9 +61,8 @@ func (s *Server) selectCatalogue(request *http.Request) *locale.Catalogue {
 type page struct {
 	wallet.Snapshot
 	draft
-	PollSecret string
-	Query      url.Values
-	View       any // the template's own data
+	Query url.Values
+	View  any // the template's own data
 }
 
 // renderPage shows the named template with the request's draft. A form's fields start as the draft's, or else as the
@@ -71,7 +70,7 @@ type page struct {
 func (s *Server) renderPage(writer http.ResponseWriter, request *http.Request, name string, view any) {
 	data := page{
 		Snapshot: s.getOverview(request), draft: s.drafts.find(request),
-		PollSecret: s.pollSecret, Query: request.URL.Query(), View: view,
+		Query: request.URL.Query(), View: view,
 	}
 	if data.Form == nil {
 		data.Form = data.Query
@@ -80,7 +79,7 @@ func (s *Server) renderPage(writer http.ResponseWriter, request *http.Request, n
 }
 
 func (s *Server) renderError(writer http.ResponseWriter, request *http.Request, err error) {
-	writePage(writer, "error", page{Snapshot: s.getOverview(request), draft: draft{Err: err}, PollSecret: s.pollSecret})
+	writePage(writer, "error", page{Snapshot: s.getOverview(request), draft: draft{Err: err}})
 }
 
 func writePage(writer http.ResponseWriter, name string, data page) {

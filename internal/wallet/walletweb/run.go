@@ -2,7 +2,6 @@ package walletweb
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"net"
@@ -21,10 +20,8 @@ const (
 
 // Options are the arguments of Run.
 type Options struct {
-	// Address is a loopback address. Port 0 selects the port of the last run, or else a free one.
+	// Address is a loopback address. Port 0 selects a free one.
 	Address netip.AddrPort
-	// RenewsAddress invalidates the page's previous URL.
-	RenewsAddress bool
 	// IsOffline sends nothing to the network.
 	IsOffline bool
 	// OnReady receives the page's URL.
@@ -47,7 +44,7 @@ func Run(ctx context.Context, unlocked *wallet.Wallet, options Options) (err err
 	closeWallet := sync.OnceValue(func() error { return errors.Join(session.Close(), unlocked.Close()) })
 	defer func() { err = errors.Join(err, closeWallet()) }()
 
-	pageListener, address, err := listenForPage(ctx, session, options)
+	pageListener, err := new(net.ListenConfig).Listen(ctx, "tcp", options.Address.String())
 	if err != nil {
 		return err
 	}
@@ -57,7 +54,7 @@ func Run(ctx context.Context, unlocked *wallet.Wallet, options Options) (err err
 	}
 	// The first result ends the run: at most one from each server and one from erasing.
 	results := make(chan error, 3)
-	page := NewServer(session, address, sync.OnceValue(func() error {
+	page := NewServer(session, pageListener.Addr().String(), sync.OnceValue(func() error {
 		_ = closeWallet() // Reported when Run returns; it must not prevent erasing.
 		err := wallet.Wipe(unlocked.Directory)
 		results <- err
@@ -75,29 +72,6 @@ func Run(ctx context.Context, unlocked *wallet.Wallet, options Options) (err err
 	case err := <-results:
 		return err
 	}
-}
-
-// listenForPage listens at the stored address if it can. Any other port gets a new secret, because the program that
-// holds the old port may have received the old one.
-func listenForPage(ctx context.Context, session *wallet.Session, options Options) (net.Listener, wallet.PageAddress, error) {
-	var config net.ListenConfig
-	address := session.GetPageAddress()
-	stored, err := netip.ParseAddrPort(address.Host)
-	isRequested := stored == options.Address || netip.AddrPortFrom(stored.Addr(), 0) == options.Address
-	if err == nil && isRequested && !options.RenewsAddress {
-		if listener, err := config.Listen(ctx, "tcp", address.Host); err == nil {
-			return listener, address, nil
-		}
-	}
-	listener, err := config.Listen(ctx, "tcp", options.Address.String())
-	if err != nil {
-		return nil, address, errors.Join(err, session.SavePageAddress(wallet.PageAddress{}))
-	}
-	address = wallet.PageAddress{Host: listener.Addr().String(), Secret: rand.Text()}
-	if err := session.SavePageAddress(address); err != nil {
-		return nil, address, errors.Join(err, listener.Close())
-	}
-	return listener, address, nil
 }
 
 // stopServer lets responses in progress finish, and then closes the connections that a browser opened in advance.

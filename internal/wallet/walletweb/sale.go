@@ -21,7 +21,14 @@ func (s *Server) createSale(writer http.ResponseWriter, request *http.Request) {
 	s.redirectOrFail(writer, err, "sale", "id", sale.ID)
 }
 
+// unacceptedView is the data of the template "unaccepted".
+type unacceptedView struct {
+	Unaccepted []wallet.UnacceptedPayment
+	OpenSaleID string // of the sale on the screen, if it waits for money
+}
+
 type saleView struct {
+	unacceptedView
 	wallet.Sale
 	wallet.Notice
 	IsWatching bool
@@ -32,6 +39,9 @@ func (s *Server) showSale(writer http.ResponseWriter, request *http.Request) {
 	overview := s.getOverview(request)
 	sale.IsRescanned = request.FormValue("again") == sale.GetPaymentID()
 	view := saleView{Sale: sale, Notice: overview.DescribeSale(sale)}
+	if view.Unaccepted = sale.PaymentsOfOtherSales; !sale.IsPaid {
+		view.OpenSaleID = sale.ID
+	}
 	// The seller expects money for the sale that they came from, and must not take this one's "Paid" for that.
 	if request.FormValue("from") != "" && view.Tone == wallet.ToneSuccess {
 		view.Tone, view.Headline = wallet.ToneWarning, overview.Catalogue.Format("status.other_sale")
@@ -55,7 +65,7 @@ func (s *Server) closeSale(writer http.ResponseWriter, request *http.Request) {
 		redirect(writer, "")
 		return
 	}
-	s.redirectOrFail(writer, err, "sale", "id", sale.ID)
+	s.redirectOrFail(writer, err, "sale", listSaleParameters(request, sale)...)
 }
 
 func (s *Server) collectFromFurtherBuyer(writer http.ResponseWriter, request *http.Request) {
@@ -73,7 +83,8 @@ func listSaleParameters(request *http.Request, sale wallet.Sale) []string {
 	return parameters
 }
 
-// showOtherCode describes a code that was scanned in a sale which it does not answer.
+// showOtherCode describes a payment code that answers no sale on the screen, and asks before it is carried. It shows the
+// status of no sale, since that may be another buyer's.
 func (s *Server) showOtherCode(writer http.ResponseWriter, request *http.Request) {
 	stored := s.drafts.find(request)
 	check, err := s.session.CheckCode(stored.Code)

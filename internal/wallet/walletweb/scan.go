@@ -96,7 +96,11 @@ func (s *Server) redirectByCode(writer http.ResponseWriter, request *http.Reques
 	if err == nil && expectsReceipt && kind != wallet.CodeReceipt {
 		return newPageError("error.not_receipt")
 	}
-	result, err := s.session.Scan(text)
+	scan := s.session.Scan
+	if request.FormValue("confirmed") != "" {
+		scan = s.session.Carry
+	}
+	result, err := scan(text)
 	answeredKey := "" // for the answer to a balance code
 	if result.Payment != nil {
 		answeredKey = result.Payment.Key
@@ -106,6 +110,8 @@ func (s *Server) redirectByCode(writer http.ResponseWriter, request *http.Reques
 		return err
 	case expectsReceipt && answeredKey != request.FormValue("key"):
 		return newPageError("error.other_receipt")
+	case result.Unsent != nil:
+		s.redirectToDraft(writer, "other-code", draft{Code: text}, nil)
 	case result.Request != nil:
 		return s.redirectToRequest(writer, *result.Request)
 	case result.Payment != nil && expectsReceipt:

@@ -34,10 +34,9 @@ var assets embed.FS
 // Server is the page's http.Handler.
 type Server struct {
 	session *wallet.Session
-	address wallet.PageAddress
-	// pollSecret replaces the address's secret in the requests that an open tab sends by itself. They go on after the
-	// wallet has stopped, when another program may hold its port, so this secret lasts one run and cannot pay.
-	pollSecret string
+	host    string // address:port
+	// secret lasts one run: once the wallet has stopped, a tab or a bookmark sends it to whichever program has the port.
+	secret     string
 	wipe       func() error
 	routes     http.Handler
 	drafts     draftCache
@@ -45,9 +44,9 @@ type Server struct {
 	assembler  wallet.Assembler
 }
 
-// NewServer returns the page for a listener at address. wipe stops and erases the wallet.
-func NewServer(session *wallet.Session, address wallet.PageAddress, wipe func() error) *Server {
-	server := &Server{session: session, address: address, pollSecret: rand.Text(), wipe: wipe}
+// NewServer returns the page for a listener at host, with a new secret. wipe stops and erases the wallet.
+func NewServer(session *wallet.Session, host string, wipe func() error) *Server {
+	server := &Server{session: session, host: host, secret: rand.Text(), wipe: wipe}
 	routes := http.NewServeMux()
 	for pattern, handler := range map[string]http.HandlerFunc{
 		"GET /{$}":           server.showHistory("home", homeRowCount),
@@ -101,7 +100,7 @@ func NewServer(session *wallet.Session, address wallet.PageAddress, wipe func() 
 }
 
 // GetURL returns the address of the page. Whoever knows it can spend from the running wallet.
-func (s *Server) GetURL() string { return "http://" + s.address.Host + "/" + s.address.Secret + "/" }
+func (s *Server) GetURL() string { return "http://" + s.host + "/" + s.secret + "/" }
 
 func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	header := writer.Header()
@@ -111,10 +110,8 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Cross-Origin-Opener-Policy", "same-origin")
 	header.Set("Cross-Origin-Resource-Policy", "same-origin")
-	secret, path, hasSlash := strings.Cut(strings.TrimPrefix(request.URL.Path, "/"), "/")
-	isSecret := func(expected string) bool { return subtle.ConstantTimeCompare([]byte(secret), []byte(expected)) == 1 }
-	isPoll := isSecret(s.pollSecret) && (request.Method == http.MethodGet || path == "frame")
-	if request.Host != s.address.Host || !hasSlash || !isSecret(s.address.Secret) && !isPoll {
+	secret, _, hasSlash := strings.Cut(strings.TrimPrefix(request.URL.Path, "/"), "/")
+	if request.Host != s.host || !hasSlash || subtle.ConstantTimeCompare([]byte(secret), []byte(s.secret)) != 1 {
 		http.Error(writer, locale.Select(request.Header.Get("Accept-Language")).Format("wrong_address"), http.StatusForbidden)
 		return
 	}

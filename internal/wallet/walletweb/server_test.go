@@ -2,9 +2,7 @@ package walletweb
 
 import (
 	"fmt"
-	"net"
 	"net/http"
-	"net/netip"
 	"net/url"
 	"strings"
 	"testing"
@@ -43,7 +41,6 @@ func TestOtherSitesAndUsersAreRefused(t *testing.T) {
 	for name, modify := range map[string]func(*http.Request){
 		"no secret":          func(r *http.Request) { r.URL.Path = "/confirm" },
 		"wrong secret":       func(r *http.Request) { r.URL.Path = "/SECRES/confirm" },
-		"poll secret":        func(r *http.Request) { r.URL.Path = "/" + page.pollSecret + "/confirm" },
 		"rebound host name":  func(r *http.Request) { r.Host = "other.example:8000" },
 		"cross-site post":    func(r *http.Request) { r.Header.Set("Sec-Fetch-Site", "cross-site") },
 		"another local port": func(r *http.Request) { r.Header.Set("Sec-Fetch-Site", "same-site") },
@@ -51,7 +48,7 @@ func TestOtherSitesAndUsersAreRefused(t *testing.T) {
 	} {
 		request := page.buildPost("confirm", must(url.Parse(page.path)).Query(), nil)
 		modify(request)
-		if response := page.serveRequest(request); response.Code != http.StatusForbidden || strings.Contains(response.Body.String(), "SECRET") {
+		if response := page.serveRequest(request); response.Code != http.StatusForbidden || strings.Contains(response.Body.String(), page.secret) {
 			t.Errorf("%s gave status %d: %s", name, response.Code, response.Body)
 		}
 	}
@@ -68,9 +65,9 @@ func TestRepeatedFormPaysOnceAndARepeatNeedsATick(t *testing.T) {
 		page.body = review
 		page.submitForm("confirm", nil, nil, "No time estimate")
 	}
-	page.openPath(reviewPath, "already made this payment")
+	page.openPath(reviewPath, "started this payment before")
 	page.body = form
-	page.submitForm("pay", map[string]string{"recipient": ledger.FormatAccount(1), "amount": "12.50"}, nil, "already made this payment")
+	page.submitForm("pay", map[string]string{"recipient": ledger.FormatAccount(1), "amount": "12.50"}, nil, "started this payment before")
 	page.requirePaymentCount(1)
 
 	page.reviewPayment(ledger.FormatAccount(1), "12.5", "the same payment before")
@@ -162,19 +159,13 @@ func TestWipeNeedsTheTypedAccountNumber(t *testing.T) {
 	}
 }
 
-func TestAddressSurvivesARestartUnlessItsPortIsTaken(t *testing.T) {
+func TestAddressOfAnEarlierRunIsRefused(t *testing.T) {
 	config := buildOfflineConfig()
-	startPage := func(renewsAddress bool) wallet.PageAddress {
-		options := Options{Address: netip.MustParseAddrPort("127.0.0.1:0"), RenewsAddress: renewsAddress}
-		listener, address, err := listenForPage(t.Context(), openPage(t, config).session, options)
-		must(0, err)
-		must(0, listener.Close())
-		return address
-	}
-	first, second, renewed := startPage(false), startPage(false), startPage(true)
-	defer must(net.Listen("tcp", renewed.Host)).Close()
-	if moved := startPage(false); first != second || renewed.Secret == first.Secret || moved.Secret == renewed.Secret {
-		t.Errorf("the addresses are %v, %v, %v and %v", first, second, renewed, moved)
+	first := openPage(t, config)
+	must(0, first.session.Close())
+	second := openPage(t, config)
+	if response := second.serveRequest(first.buildPost("refresh", nil, nil)); response.Code != http.StatusForbidden {
+		t.Errorf("the first run's address gives status %d, expected 403", response.Code)
 	}
 }
 
@@ -191,7 +182,7 @@ func TestSaleWithAnOfflineBuyer(t *testing.T) {
 		buyer.submitForm("confirm", map[string]string{"method": "code"}, nil, "Show this to the seller")
 		code := buyer.getCode()
 		buyer.pasteCode("scan?expect=receipt", request, "not a receipt yet")
-		buyer.pasteCode("scan", request, "already made this payment", code)
+		buyer.pasteCode("scan", request, "started this payment before, and it is not finished", code)
 
 		seller.pasteCode(scanPath, request, "not a buyer's payment code")
 		seller.pasteCode(scanPath, code, "Keep the goods")

@@ -69,7 +69,7 @@ func TestCodeOfAnotherOpenSaleIsNotThisSalesPaid(t *testing.T) {
 		buyer, seller := openOfflinePage(t, n, 0), openPage(t, n.GetPhoneConfig(1))
 		request, _, _ := seller.startSale("1")
 		_, salePath, scanPath := seller.startSale("9")
-		seller.pasteCode(scanPath, buyer.signCode(request), "Take 1.00 XTS for that other sale")
+		seller.pasteCode(scanPath, buyer.signCode(request), "Take 1.00 XTS for that sale")
 		seller.submitForm("scan", nil, nil, "does not pay the sale that you had open", "1.00 XTS")
 		seller.waitForText(n, "Another sale is paid")
 		if seller.hasText(greenStatus) {

@@ -4,16 +4,6 @@ const POLL_INTERVAL_MS = 1000;
 const PART_INTERVAL_MS = 400;
 const CONTROLS = "a, button, summary, input";
 
-/**
- * Sends a request that holds this run's poll secret, and not the lasting one of the page's address.
- * @param {string} path
- * @param {RequestInit} [options]
- * @returns {Promise<Response>}
- */
-export function fetchFromWallet(path, options) {
-  return fetch(`/${document.documentElement.dataset.pollSecret}/${path}`, { ...options, referrerPolicy: "no-referrer" });
-}
-
 /** @param {Document} page */
 function localizeTimes(page) {
   const { lang, dataset } = document.documentElement;
@@ -54,7 +44,7 @@ function updateNode(current, next) {
 
 /** @returns {Promise<boolean>} whether the wallet answered */
 async function updatePage() {
-  const response = await fetchFromWallet(location.pathname.split("/")[2] + location.search).catch(() => null);
+  const response = await fetch(location.href).catch(() => null);
   if (!response || response.status === 403) return false;
   const next = new DOMParser().parseFromString(await response.text(), "text/html");
   localizeTimes(next);

@@ -1,8 +1,6 @@
 // Reads a code from the camera: with the browser's BarcodeDetector if it has one, and otherwise by sending frames to
 // the wallet process. The wallet joins the parts of a long code.
 
-import { fetchFromWallet } from "./live.js";
-
 const FRAME_INTERVAL_MS = 80;
 const MAX_FRAME_SIZE_PX = 1280;
 // Some browsers have a detector that never finds anything, so the wallet also gets one frame in this many.
@@ -56,7 +54,7 @@ async function readFrame(detector, frameIndex) {
     if (!frame) return null;
     body.set("file", frame);
   }
-  return (await fetchFromWallet("frame", { method: "POST", body })).json();
+  return (await fetch("frame", { method: "POST", body })).json();
 }
 
 function stopCamera() {
