@@ -91,7 +91,7 @@ func TestCarriedSaleAndBalanceQuery(t *testing.T) {
 	})
 }
 
-func TestRestoredWalletListsWhatTheLostOnePaid(t *testing.T) {
+func TestRestoredWalletTakesOverAndPaysNoKeyAgain(t *testing.T) {
 	inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
 		lost := n.OpenPhone(0)
 		n.ConfirmPayment(lost, "rent", 1, 70)
@@ -99,10 +99,15 @@ func TestRestoredWalletListsWhatTheLostOnePaid(t *testing.T) {
 		restored := openFundedWallet(t, n, 0)
 		restored.unlocked.Credentials.Restored = true
 		must(0, restored.Start(nil))
-		n.WaitUntil("the lost phone's payment", func() bool { return must(restored.ListOtherPayments()) != "[]" })
-		if others := decodeJSON[[]client.OtherPayment](restored.ListOtherPayments()); len(others) != 1 || others[0].Row.Amount != 70 {
-			t.Errorf("other payments = %+v", others)
-		}
+		n.WaitUntil("the account", func() bool { return decodeJSON[client.Balance](restored.GetBalance()).Known })
+		must(0, restored.TakeOver())
+		n.WaitUntil("the takeover", func() bool { return !decodeJSON[client.Health](restored.GetHealth()).IsTakingOver })
+		order := NewOrder("rent")
+		must(0, order.AddRow(ledger.FormatAccount(1), 70))
+		must(restored.Pay(order))
+		n.WaitUntil("the earlier outcome", func() bool {
+			return decodeJSON[client.Payment](restored.GetPayment("rent")).Rows[0].Reason == client.ReasonAlreadyPaid
+		})
 	})
 }
 
@@ -130,10 +135,9 @@ func TestListReceiptsAndHistoryWhileStopped(t *testing.T) {
 		requireKind(t, getError(payer.Pay(repeated)), "repeated_list")
 		repeated.AllowRepeat()
 		waitForOutcome(must(payer.Pay(repeated)))
-		requireKind(t, getError(payer.ResolveHeld("list", true)), "not_held")
 
 		n.ConfirmPayment(n.OpenPhone(3), "funds", 0, 400)
-		if retried := waitForOutcome(must(payer.Pay(must(payer.NewRetryOrder("list"))))); len(retried.Rows) != 1 || retried.Status != client.StatusConfirmed {
+		if retried := waitForOutcome(must(payer.Pay(must(payer.NewRetryOrder("list"))))); len(retried.Rows) != 2 || retried.Rows[1].Status != client.StatusConfirmed {
 			t.Errorf("retry = %+v", retried)
 		}
 		signed := decodeJSON[client.Payment](payer.Pay(must(payer.NewOrderForRequest("code", wallet.Request{Recipient: 1}.Format(payer.currency), "0,50"))))
@@ -145,14 +149,14 @@ func TestListReceiptsAndHistoryWhileStopped(t *testing.T) {
 
 		must(0, payer.Stop())
 		incoming, balance := decodeJSON[[]client.IncomingPayment](payer.ListIncoming()), decodeJSON[client.Balance](payer.GetBalance())
-		if len(incoming) != 1 || incoming[0].Time.IsZero() || balance.Amount != 50 || len(decodeJSON[[]client.Payment](payer.ListPayments())) != 4 {
+		if len(incoming) != 1 || incoming[0].Time.IsZero() || balance.Amount != 50 || len(decodeJSON[[]client.Payment](payer.ListPayments())) != 3 {
 			t.Errorf("a stopped wallet has %+v and %+v", incoming, balance)
 		}
 		if health := decodeJSON[client.Health](payer.GetHealth()); health.Connected || health.Usage.BytesSent != 0 {
 			t.Errorf("a stopped wallet has %+v", health)
 		}
 		genesis, receipt := must(os.ReadFile(n.GenesisPath)), must(payer.ExportReceipt("list", 0))
-		if verified := decodeJSON[client.Receipt](VerifyReceipt(genesis, receipt)); must(payer.CountReceipts("list")) != 1 || len(verified.Rows) != 2 {
+		if verified := decodeJSON[client.Receipt](VerifyReceipt(genesis, receipt)); must(payer.CountReceipts("list")) != 2 || len(verified.Rows) != 2 {
 			t.Errorf("receipt = %+v", verified)
 		}
 		requireKind(t, getError(payer.ExportReceipt("list", 1)), "no_receipt")

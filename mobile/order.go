@@ -35,12 +35,23 @@ func (o *Order) SetPayout(name string) { o.order.Payout = name }
 // SetCarried selects whether Pay signs a code for another phone to carry, or sends the payment itself.
 func (o *Order) SetCarried(isCarried bool) { o.order.IsCarried = isCarried }
 
-// MarkKeyNew says that the app drew the idempotency key at random for this order. A restored wallet then need not
-// compare the order with the account's history.
+// MarkKeyNew says that the app drew the idempotency key at random for this order, so no earlier phone has used it.
 func (o *Order) MarkKeyNew() { o.order.IsKeyNew = true }
 
-// AllowRepeat lets Pay take a list although an earlier payment has paid some of its accounts.
+// AllowRetry lets Pay start a later attempt under a key in use. That pays only the unpaid rows, which may be edited.
+func (o *Order) AllowRetry() { o.order.IsRetry = true }
+
+// AllowCancelled answers cancelled_rows: the attempt also pays what was cancelled.
+func (o *Order) AllowCancelled() { o.order.PaysCancelled = true }
+
+// AllowHeld answers held_rows: the attempt also pays what an earlier version held.
+func (o *Order) AllowHeld() { o.order.PaysHeld = true }
+
+// AllowRepeat answers repeated_list: this is a new list, and pays every row.
 func (o *Order) AllowRepeat() { o.order.IsRepeat = true }
+
+// ContinueLatestList answers repeated_list: this is that list, and pays only its unpaid rows.
+func (o *Order) ContinueLatestList() { o.order.ContinuesLatestList = true }
 
 // ParseAmount returns the minor units of an amount that a person typed, in any script.
 func (w *Wallet) ParseAmount(text string) (int64, error) {
@@ -127,7 +138,7 @@ func (l *List) GetSummary() (string, error) {
 	}{l.check, l.worksheets, l.columns}, nil)
 }
 
-// NewOrder returns the order that pays every row. It fails if the list has a problem.
+// NewOrder returns the order that pays every row, under the list's name as its key. It fails if the list has a problem.
 func (l *List) NewOrder(idempotencyKey string) (*Order, error) {
 	order := wallet.Order{Key: idempotencyKey, Outputs: l.outputs, IsList: true}
 	return exportResult(&Order{order}, wallet.WithKind(wallet.KindInvalidList, l.err))

@@ -8,7 +8,7 @@ import (
 )
 
 // Pay durably queues order and returns its client.Payment as JSON. A carried order needs no Start: the result's code
-// is for the seller to scan. A list with an account that is already paid fails with repeated_list.
+// is for the seller to scan. A key in use returns its payment, unless the order has AllowRetry.
 func (w *Wallet) Pay(order *Order) (string, error) {
 	if order == nil {
 		return "", newArgumentError(wallet.KindInvalidArgument, "order is nil")
@@ -16,10 +16,10 @@ func (w *Wallet) Pay(order *Order) (string, error) {
 	return encodeResult(callSession(w, !order.order.IsCarried, func(s *wallet.Session) (client.Payment, error) { return s.Pay(order.order) }))
 }
 
-// NewRetryOrder returns the order for the rejected and cancelled rows of a final payment that no correction has replaced
-// or removed. It pays once, however often it is made.
+// NewRetryOrder returns the order that tries the unpaid rows of a payment again. It starts one attempt, however often it
+// is passed to Pay.
 func (w *Wallet) NewRetryOrder(idempotencyKey string) (*Order, error) {
-	order, err := callSession(w, false, func(s *wallet.Session) (wallet.Order, error) { return s.PrepareRetry(idempotencyKey, "") })
+	order, err := callSession(w, false, func(s *wallet.Session) (wallet.Order, error) { return s.PrepareRetry(idempotencyKey, nil) })
 	return exportResult(&Order{order}, err)
 }
 
@@ -33,14 +33,21 @@ func (w *Wallet) SendDirectly(idempotencyKey string) (string, error) {
 	return encodeResult(callSession(w, true, func(s *wallet.Session) (client.Payment, error) { return s.SendDirectly(idempotencyKey) }))
 }
 
-// ResolveHeld pays or dismisses a payment that may have been paid, and returns its client.Payment as JSON.
-func (w *Wallet) ResolveHeld(idempotencyKey string, payAgain bool) (string, error) {
-	return encodeResult(callSession(w, false, func(s *wallet.Session) (client.Payment, error) { return s.Client.ResolveHeld(idempotencyKey, payAgain) }))
+// ConfirmNewKeys answers key_may_be_forgotten for good: the user will reuse no key of an earlier phone.
+func (w *Wallet) ConfirmNewKeys() error {
+	_, err := callSession(w, false, func(s *wallet.Session) (any, error) { return nil, s.Client.ConfirmNewKeys() })
+	return exportError(err)
 }
 
-// PayAllHeld also pays those held rows of a list whose accounts other copies have paid, which ResolveHeld leaves held.
-func (w *Wallet) PayAllHeld(idempotencyKey string) (string, error) {
-	return encodeResult(callSession(w, false, func(s *wallet.Session) (client.Payment, error) { return s.Client.PayAllHeld(idempotencyKey) }))
+// TakeOver stops the earlier phone of a restored wallet now, and not at the first payment.
+func (w *Wallet) TakeOver() error {
+	_, err := callSession(w, true, func(s *wallet.Session) (any, error) { return nil, s.Client.TakeOver() })
+	return exportError(err)
+}
+
+// SignTakeoverCode is TakeOver through another phone. Pass the receipt of the result to Scan.
+func (w *Wallet) SignTakeoverCode() (string, error) {
+	return exportResult(callSession(w, false, func(s *wallet.Session) (string, error) { return s.Client.SignTakeoverCode() }))
 }
 
 // GetPayment returns one client.Payment as JSON.
@@ -51,14 +58,6 @@ func (w *Wallet) GetPayment(idempotencyKey string) (string, error) {
 // ListPayments returns a JSON array of client.Payment, oldest first.
 func (w *Wallet) ListPayments() (string, error) {
 	return encodeResult(callSession(w, false, func(s *wallet.Session) ([]client.Payment, error) { return s.Client.ListPayments(), nil }))
-}
-
-// ListOtherPayments returns a JSON array of client.OtherPayment, newest first: what other phones or copies of this
-// wallet have paid. Show it after a restore and beside a held payment.
-func (w *Wallet) ListOtherPayments() (string, error) {
-	return encodeResult(callSession(w, false, func(s *wallet.Session) ([]client.OtherPayment, error) {
-		return append([]client.OtherPayment{}, s.Client.ListOtherPayments()...), nil
-	}))
 }
 
 // ListIncoming returns a JSON array of client.IncomingPayment, newest first. The balance's incoming_time is its age.

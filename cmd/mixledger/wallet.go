@@ -20,27 +20,28 @@ import (
 const minPassphraseLength = 8
 
 type walletCommand struct {
-	Create    walletCreateCommand    `cmd:"" help:"Make a new wallet and its keys."`
-	Restore   walletRestoreCommand   `cmd:"" help:"Make a wallet from a recovery phrase."`
-	Request   walletRequestCommand   `cmd:"" help:"Answer a registrar's invitation with a request code."`
-	Accept    walletAcceptCommand    `cmd:"" help:"Store the account number and device token from a registrar's grant."`
-	Rosters   walletRostersCommand   `cmd:"" help:"Import the published roster changes, if no known validator answers."`
-	Phrase    walletPhraseCommand    `cmd:"" help:"Print the recovery phrase."`
-	Run       walletRunCommand       `cmd:"" help:"Connect, send cover traffic and serve the wallet page until interrupted."`
-	Pay       walletPayCommand       `cmd:"" help:"Pay one account, or sign the code for a seller's request."`
-	PayList   walletPayListCommand   `cmd:"" help:"Pay the rows of a CSV or XLSX file through the running wallet."`
-	Sell      walletSellCommand      `cmd:"" help:"Start a sale and print its request."`
-	Collect   walletCollectCommand   `cmd:"" help:"Carry the buyer's code for a sale, and print the receipt code."`
-	CloseSale walletCloseSaleCommand `cmd:"" help:"End a sale that got no code: unpaid, or paid with the buyer's own signal."`
-	Scan      walletScanCommand      `cmd:"" help:"Verify a receipt code or a balance answer, or carry someone's code."`
-	Send      walletSendCommand      `cmd:"" help:"Send a signed code or a delayed payment from this wallet now."`
-	Retry     walletRetryCommand     `cmd:"" help:"Pay the rejected and cancelled rows of a payment, once."`
-	Resolve   walletResolveCommand   `cmd:"" help:"Decide about a held payment, which may have been paid."`
-	Balance   walletBalanceCommand   `cmd:"" help:"Ask the network privately for the balance and incoming payments."`
-	Status    walletStatusCommand    `cmd:"" help:"Show the connection and payments. Sends nothing."`
-	Cancel    walletCancelCommand    `cmd:"" help:"Try to cancel a payment that has no outcome yet."`
-	Receipt   walletReceiptCommand   `cmd:"" help:"Save the proof of a payment, for mixledger verify."`
-	Wipe      walletWipeCommand      `cmd:"" help:"Erase the wallet from this device."`
+	Create        walletCreateCommand        `cmd:"" help:"Make a new wallet and its keys."`
+	Restore       walletRestoreCommand       `cmd:"" help:"Make a wallet from a recovery phrase."`
+	Request       walletRequestCommand       `cmd:"" help:"Answer a registrar's invitation with a request code."`
+	Accept        walletAcceptCommand        `cmd:"" help:"Store the account number and device token from a registrar's grant."`
+	Rosters       walletRostersCommand       `cmd:"" help:"Import the published roster changes, if no known validator answers."`
+	Phrase        walletPhraseCommand        `cmd:"" help:"Print the recovery phrase."`
+	Run           walletRunCommand           `cmd:"" help:"Connect, send cover traffic and serve the wallet page until interrupted."`
+	Pay           walletPayCommand           `cmd:"" help:"Pay one account, or sign the code for a seller's request."`
+	PayList       walletPayListCommand       `cmd:"" help:"Pay the rows of a CSV or XLSX file through the running wallet."`
+	Sell          walletSellCommand          `cmd:"" help:"Start a sale and print its request."`
+	Collect       walletCollectCommand       `cmd:"" help:"Carry the buyer's code for a sale, and print the receipt code."`
+	CloseSale     walletCloseSaleCommand     `cmd:"" help:"End a sale that got no code: unpaid, or paid with the buyer's own signal."`
+	Scan          walletScanCommand          `cmd:"" help:"Verify a receipt code or a balance answer, or carry someone's code."`
+	Send          walletSendCommand          `cmd:"" help:"Send a signed code or a delayed payment from this wallet now."`
+	Retry         walletRetryCommand         `cmd:"" help:"Try the unpaid rows of a payment or a list again."`
+	Balance       walletBalanceCommand       `cmd:"" help:"Ask the network privately for the balance and incoming payments."`
+	Status        walletStatusCommand        `cmd:"" help:"Show the connection and payments. Sends nothing."`
+	Cancel        walletCancelCommand        `cmd:"" help:"Try to cancel a payment that has no outcome yet."`
+	Receipt       walletReceiptCommand       `cmd:"" help:"Save the proof of a payment, for mixledger verify."`
+	TakeOver      walletTakeOverCommand      `cmd:"" help:"After a restore, stop the earlier phone now, and not at the first payment."`
+	ConfirmNewIDs walletConfirmNewIDsCommand `cmd:"" name:"confirm-new-ids" help:"After a restore, promise to reuse no ID or list name of the earlier phone."`
+	Wipe          walletWipeCommand          `cmd:"" help:"Erase the wallet from this device."`
 }
 
 type walletFlag struct {

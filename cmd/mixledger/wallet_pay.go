@@ -52,25 +52,22 @@ func (f *paymentFlags) followPayment(ctx context.Context, command wallet.Command
 	if f.JSON {
 		err = errors.Join(err, printJSON(summary.Payment))
 	} else if len(summary.Rows) > 1 && summary.Status.IsFinal() {
-		fmt.Fprint(standardOutput, reply.FormatRows(slices.DeleteFunc(slices.Clone(summary.Rows), func(row client.Row) bool { return row.Status == expected })))
+		isUnremarkable := func(row client.Row) bool { return row.Status == expected && !row.IsDropped }
+		fmt.Fprint(standardOutput, reply.FormatRows(slices.DeleteFunc(slices.Clone(summary.Rows), isUnremarkable)))
 	}
 	isExpected := summary.IsSettled
 	if expected != client.StatusConfirmed {
-		isExpected = summary.Status == expected
+		isExpected = summary.Status == expected || summary.Status == client.StatusDismissed
 	}
+	isForgotten := func(row client.Row) bool { return row.Reason == client.ReasonKeyMayBeForgotten }
 	switch {
-	case summary.IsHeldList() && command.Action == wallet.ActionPayAll:
-		return errors.Join(newStillHeldError(summary), err)
-	case summary.IsHeldList():
-		return errors.Join(fmt.Errorf("the held rows may have been paid; mixledger wallet status %[1]s lists them. Run mixledger wallet resolve %[1]s "+
-			"with pay, which pays only accounts that no other copy has ever paid and holds the rest again; with dismiss; or, "+
-			"if no other copy has paid any held row of this list, as in a new week, with pay-all", wallet.QuoteText(summary.Key)), err)
-	case summary.IsHeldPayoutList():
-		return errors.Join(fmt.Errorf("the held rows may have been paid without the payout; mixledger wallet status %[1]s lists them. Run mixledger "+
-			"wallet resolve %[1]s with pay, which holds again each row that another copy may have paid from your own money; with dismiss; "+
-			"or, if no held row was paid from your own money, with pay-all", wallet.QuoteText(summary.Key)), err)
 	case summary.Status == client.StatusHeld:
 		return errors.Join(newHeldError(summary.Key), err)
+	case slices.ContainsFunc(summary.Rows, isForgotten):
+		return errors.Join(wallet.NewError(wallet.KindForgottenKey, "error.key_may_be_forgotten"), err)
+	case command.Order.HasDefaultName && summary.EarlierCount > 0 && !command.Order.ContinuesLatestList:
+		return errors.Join(fmt.Errorf("an earlier list named %s paid %d of these rows, which got nothing now. If this file is a new list, pay "+
+			"the rows that mixledger wallet status %[1]s calls already paid, under a new --id", wallet.QuoteText(summary.Key), summary.EarlierCount), err)
 	case !summary.Status.IsFinal() && f.Wait > 0 && !summary.LeavesAt.IsZero():
 		return errors.Join(fmt.Errorf("the payment leaves later; do not pay again or in cash. Send it now with mixledger wallet send %s", wallet.QuoteText(summary.Key)), err)
 	case !summary.Status.IsFinal() && (f.Wait > 0 || err != nil):
@@ -82,33 +79,26 @@ func (f *paymentFlags) followPayment(ctx context.Context, command wallet.Command
 }
 
 func newHeldError(key string) error {
-	return fmt.Errorf("the payment may have been paid; ask the recipient, then run mixledger wallet resolve %s with pay or dismiss", wallet.QuoteText(key))
+	return fmt.Errorf("the payment may have been paid; ask the recipients, then run mixledger wallet retry %s --pay-held, or cancel it", wallet.QuoteText(key))
 }
 
-// newStillHeldError describes a list that pay-all has left held.
-func newStillHeldError(summary wallet.Summary) error {
-	cause := "another copy has paid meanwhile, or a transaction of another copy could not be read"
-	if summary.List != nil && summary.List.Key != summary.Key {
-		cause = fmt.Sprintf("another copy may have paid their accounts since the list %s began. While that list has open rows, "+
-			"every earlier payment counts, so finish it first", wallet.QuoteText(summary.List.Key))
-	}
-	return fmt.Errorf("the held rows are not sent, because %s. mixledger wallet status %[2]s lists them. If they stay held, ask the "+
-		"recipients, run mixledger wallet resolve %[2]s dismiss, and pay a file of the due rows with --repeat and a new --id",
-		cause, wallet.QuoteText(summary.Key))
+// retryFlags confirm what a later attempt would otherwise refuse.
+type retryFlags struct {
+	PayCancelled bool `help:"Also pay the rows that were cancelled."`
+	PayHeld      bool `help:"Also pay the rows that version 0.4.0 or earlier held, although another copy may have paid them."`
 }
 
-type paymentIDFlag struct {
-	ID string `name:"id" help:"Idempotency key, such as an invoice number: repeating the command with it never pays twice. Default: random, and the command repeats no payment of the last hour."`
+func (f *retryFlags) allowRetry(order *wallet.Order) {
+	order.IsRetry, order.PaysCancelled, order.PaysHeld = true, f.PayCancelled, f.PayHeld
 }
-
-func (f *paymentIDFlag) getKey() string { return cmp.Or(f.ID, strings.ToLower(rand.Text()[:12])) }
 
 type walletPayCommand struct {
 	Recipient string `arg:"" help:"Account number, or a request as text, a file or a picture."`
 	Amount    string `arg:"" optional:"" help:"Amount, such as 12.50."`
 	Carry     bool   `xor:"method" help:"Print a code for another wallet to carry, and send nothing. Default for the request of a sale."`
 	Direct    bool   `xor:"method" help:"Send the payment of a sale from this wallet."`
-	paymentIDFlag
+	ID        string `name:"id" help:"An ID such as an invoice number. Repeating the command with it tries again, and never pays twice. Default: random, and the command repeats no payment of the last hour."`
+	retryFlags
 	codeFlags
 	waitFlag
 }
@@ -132,13 +122,17 @@ func (c *walletPayCommand) Run(ctx context.Context) error {
 	if order.SaleID != "" && c.ID != "" {
 		return errors.New("the request names a sale, which is its id and is paid once; omit --id")
 	}
-	order.Key, order.HasRandomKey = c.getKey(), c.ID == "" && order.SaleID == ""
+	if order.Key = c.ID; c.ID != "" {
+		c.allowRetry(&order)
+	} else if order.SaleID == "" {
+		order.Key, order.IsKeyNew, order.MayBeRerun = strings.ToLower(rand.Text()[:12]), true, true
+	}
 	order.IsCarried = c.Carry || order.IsCarried && !c.Direct
 	if !order.IsCarried {
 		flags := paymentFlags{c.controlFlags, c.waitFlag}
-		return c.retryWhileReading(ctx, reply.Health.Connected, func() error { return flags.payOrder(ctx, order) })
+		return c.retryWhileReading(ctx, reply, func() error { return flags.payOrder(ctx, order) })
 	}
-	err = c.retryWhileReading(ctx, reply.Health.Connected, func() (err error) {
+	err = c.retryWhileReading(ctx, reply, func() (err error) {
 		reply, err = wallet.SendCommand(ctx, c.Directory, wallet.Command{Action: wallet.ActionPay, Order: order})
 		return err
 	})
@@ -148,7 +142,7 @@ func (c *walletPayCommand) Run(ctx context.Context) error {
 	summary := reply.SummarizePayment()
 	fmt.Fprint(os.Stderr, wallet.FormatPayment(summary))
 	if summary.Status == client.StatusHeld {
-		return errors.Join(c.printCode("", reply.Payment), fmt.Errorf("%w; after pay, repeat this command for the code", newHeldError(summary.Key)))
+		return errors.Join(c.printCode("", reply.Payment), newHeldError(summary.Key))
 	}
 	if summary.Status.IsFinal() && !summary.IsSettled {
 		return errors.Join(c.printCode("", reply.Payment), fmt.Errorf("the payment is %s", strings.ToLower(summary.Label)))
@@ -167,12 +161,13 @@ func (c *walletPayCommand) Run(ctx context.Context) error {
 	return c.printCode(reply.Payment.Code, reply.Payment)
 }
 
-// retryWhileReading repeats pay while a connected wallet reads its account.
-func (c *walletPayCommand) retryWhileReading(ctx context.Context, isConnected bool, pay func() error) error {
+// retryWhileReading repeats pay while the wallet, which had the reply first, reads its account or its latest list.
+func (f *waitFlag) retryWhileReading(ctx context.Context, first *wallet.Reply, pay func() error) error {
 	const pollInterval = 200 * time.Millisecond
-	for deadline := time.Now().Add(c.Wait); ; {
+	for deadline := time.Now().Add(f.Wait); ; {
 		err := pay()
-		if !isConnected || wallet.GetErrorKind(err) != wallet.GetErrorKind(client.ErrNotSynchronized) || time.Now().After(deadline) {
+		kind := wallet.GetErrorKind(err)
+		if first.IsOffline || kind != wallet.KindNotSynchronized && kind != wallet.KindReadingHistory || time.Now().After(deadline) {
 			return err
 		}
 		select {
@@ -188,15 +183,14 @@ func (f *paymentFlags) payOrder(ctx context.Context, order wallet.Order) error {
 	return addOrderRemedy(order, f.followPayment(ctx, command, client.StatusConfirmed))
 }
 
-// addOrderRemedy is addRemedy, except for a failed write, and for a retry, whose command has no --id.
+// addOrderRemedy is addRemedy, except where the remedy names the order.
 func addOrderRemedy(order wallet.Order, err error) error {
 	if wallet.GetErrorKind(err) == wallet.GetErrorKind(client.ErrStorage) {
 		return fmt.Errorf("%w. The payment may be stored and may still go through; do not pay again or in cash. Restart the "+
 			"wallet, and see mixledger wallet status %s", err, wallet.QuoteText(order.GetKey()))
 	}
-	if order.IsRetry() && wallet.GetErrorKind(err) == wallet.KindRepeatedList {
-		return fmt.Errorf("%w; pass the file to pay-list --corrects ID, with the payment that first paid it, to pay "+
-			"only the other accounts, or pass --repeat to pay all rows of the retry", err)
+	if wallet.GetErrorKind(err) == wallet.KindNameInUse {
+		return fmt.Errorf("%w; pass --id %s to pay only what that list has left unpaid, or another --id for a new list", err, wallet.QuoteText(order.Key))
 	}
 	return addRemedy(err)
 }
@@ -204,10 +198,12 @@ func addOrderRemedy(order wallet.Order, err error) error {
 // remedies names the flag or command that answers an error.
 var remedies = map[wallet.ErrorKind]string{
 	wallet.KindRepeatedPayment: "see mixledger wallet status, and pass a new --id to pay again",
-	wallet.KindRepeatedList: "pass pay-list --corrects ID, with the payment that first paid this file, to pay only the other " +
-		"accounts, or --repeat to pay everyone again, with a new --id if one was paid in the last hour",
-	wallet.KindSaleClosed: "pass it to mixledger wallet collect --further-buyer to take it",
-	wallet.KindWrongSale:  "mixledger wallet scan sends it if need be, and prints its status and receipt",
+	wallet.KindRepeatedList:    "pass --repeat if this is a new list that pays them again, or --continue if it is that list",
+	wallet.KindCancelledRows:   "pass --pay-cancelled to pay what was cancelled",
+	wallet.KindHeldRows:        "ask the recipients, and pass --pay-held if the money has not arrived",
+	wallet.KindForgottenKey:    "if this ID is new, run mixledger wallet confirm-new-ids once, and repeat this command",
+	wallet.KindSaleClosed:      "pass it to mixledger wallet collect --further-buyer to take it",
+	wallet.KindWrongSale:       "mixledger wallet scan sends it if need be, and prints its status and receipt",
 }
 
 func addRemedy(err error) error {
@@ -217,24 +213,18 @@ func addRemedy(err error) error {
 	return err
 }
 
-type repeatFlag struct {
-	Repeat bool `xor:"repeat" help:"Pay although this wallet has paid the same accounts. If it did in the last hour, pay-list also needs a new --id."`
-}
-
 type walletPayListCommand struct {
 	listFlags
+	ID       string `name:"id" placeholder:"NAME" help:"The list's name, such as week-7. Repeating the command with it pays only the unpaid rows, also of an edited file. Default: the file's name, for its first use."`
 	Payout   string `placeholder:"NAME" help:"Name of an approved payout. The ledger then skips accounts that anyone has paid under it."`
-	Corrects string `xor:"repeat" placeholder:"ID" help:"The payment that first paid this file. Pay only the accounts that have got nothing, by default under that payment's payout."`
 	Total    string `placeholder:"'AMOUNT CODE'" help:"The total that you intend to pay, such as '225.50 USD'. Required if the file has text outside its table."`
-	repeatFlag
-	paymentIDFlag
+	Repeat   bool   `xor:"latest" help:"This is a new list, although it pays accounts of the latest list."`
+	Continue bool   `xor:"latest" help:"This is the latest list under another name, so pay only its unpaid rows."`
+	retryFlags
 	paymentFlags
 }
 
 func (c *walletPayListCommand) Run(ctx context.Context) error {
-	if c.Corrects != "" && c.ID != "" {
-		return errors.New("--corrects derives the payment's id and pays no account twice; omit --id")
-	}
 	reply, err := wallet.SendCommand(ctx, c.Directory, wallet.Command{})
 	if err != nil {
 		return err
@@ -252,17 +242,11 @@ func (c *walletPayListCommand) Run(ctx context.Context) error {
 	if err := wallet.CheckListSize(len(list.Rows)); err != nil {
 		return err
 	}
-	order := wallet.Order{Key: c.getKey(), Outputs: list.ListOutputs(), IsList: true, Payout: c.Payout, IsRepeat: c.Repeat}
-	order.MayBeRerun, order.Corrects = c.ID == "", c.Corrects
-	if c.Corrects == "" {
-		return c.payOrder(ctx, order)
+	order := wallet.Order{Key: c.ID, Outputs: list.ListOutputs(), IsList: true, Payout: c.Payout, IsRepeat: c.Repeat, ContinuesLatestList: c.Continue}
+	if c.allowRetry(&order); c.ID == "" {
+		order.NameListAfterFile(c.File)
 	}
-	command := wallet.Command{Action: wallet.ActionPrepareCorrection, Order: order}
-	reply, err = wallet.SendCommand(ctx, c.Directory, command)
-	if err != nil {
-		return err
-	}
-	return errors.Join(c.payOrder(ctx, reply.Order), wallet.NewUndecidedError(reply.Undecided))
+	return c.retryWhileReading(ctx, reply, func() error { return c.payOrder(ctx, order) })
 }
 
 // paymentArguments belong to the commands that change one payment.
@@ -305,31 +289,17 @@ func (c *walletSendCommand) Run(ctx context.Context) error {
 type walletRetryCommand struct {
 	paymentArguments
 	Payout string `placeholder:"NAME" help:"The payout's name, if it was mistyped. Default: the payment's payout."`
-	repeatFlag
+	retryFlags
 }
 
 func (c *walletRetryCommand) Run(ctx context.Context) error {
-	reply, err := wallet.SendCommand(ctx, c.Directory, wallet.Command{Action: wallet.ActionPrepareRetry, Key: c.ID, Text: c.Payout})
+	reply, err := wallet.SendCommand(ctx, c.Directory, wallet.Command{Action: wallet.ActionPrepareRetry, Key: c.ID})
 	if err != nil {
 		return err
 	}
-	reply.Order.IsRepeat = c.Repeat
+	c.allowRetry(&reply.Order)
+	reply.Order.Payout = cmp.Or(c.Payout, reply.Order.Payout)
 	return c.payOrder(ctx, reply.Order)
-}
-
-type walletResolveCommand struct {
-	paymentArguments
-	Decision string `arg:"" enum:"pay,pay-all,dismiss" help:"pay if the recipient does not have the money, and otherwise dismiss. In a list, pay skips every account that another copy has ever paid, and pay-all pays those again."`
-}
-
-func (c *walletResolveCommand) Run(ctx context.Context) error {
-	switch c.Decision {
-	case "pay":
-		return c.followPayment(ctx, wallet.Command{Action: wallet.ActionPayAgain, Key: c.ID}, client.StatusConfirmed)
-	case "pay-all":
-		return c.followPayment(ctx, wallet.Command{Action: wallet.ActionPayAll, Key: c.ID}, client.StatusConfirmed)
-	}
-	return c.followPayment(ctx, wallet.Command{Action: wallet.ActionDismiss, Key: c.ID}, client.StatusDismissed)
 }
 
 type walletBalanceCommand struct {
@@ -340,11 +310,7 @@ type walletBalanceCommand struct {
 
 func (c *walletBalanceCommand) Run(ctx context.Context) error {
 	if c.Carry {
-		reply, err := wallet.SendCommand(ctx, c.Directory, wallet.Command{Action: wallet.ActionSignBalanceCode})
-		if err != nil {
-			return err
-		}
-		return c.printCode(reply.Code, map[string]string{"code": reply.Code})
+		return c.printSignedCode(ctx, wallet.ActionSignBalanceCode)
 	}
 	var first *wallet.Reply
 	reply, err := wallet.WaitForReply(ctx, c.Directory, wallet.Command{Action: wallet.ActionRefresh}, c.Wait, func(reply *wallet.Reply) bool {
@@ -383,9 +349,11 @@ func (c *walletStatusCommand) Run(ctx context.Context) error {
 		command.Action = wallet.ActionFormatStatus
 	}
 	reply, err := wallet.SendCommand(ctx, c.Directory, command)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
+	}
+	printStop(reply)
+	switch {
 	case c.JSON && c.ID == "":
 		return printJSON(reply.Snapshot)
 	case c.JSON:
@@ -402,6 +370,13 @@ func (c *walletStatusCommand) Run(ctx context.Context) error {
 	return nil
 }
 
+// printStop warns on the commands that a stopped wallet still answers.
+func printStop(reply *wallet.Reply) {
+	if text := reply.DescribeStop(); text != "" {
+		fmt.Fprintln(os.Stderr, text)
+	}
+}
+
 type walletReceiptCommand struct {
 	ID   string `arg:"" help:"Payment id."`
 	File string `arg:"" help:"Receipt file to create. A list of several transactions adds FILE.2, FILE.3 and so on."`
@@ -413,6 +388,7 @@ func (c *walletReceiptCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	printStop(reply)
 	stalePath := fmt.Sprintf("%s.%d", c.File, len(reply.Receipts)+1)
 	if _, err := os.Lstat(stalePath); err == nil {
 		return fmt.Errorf("%s exists, and would pass for a part of this receipt; choose another file", stalePath)

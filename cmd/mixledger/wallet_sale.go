@@ -38,6 +38,15 @@ func (f *codeFlags) printCode(code string, result any) error {
 	return writePictures(f.QR, wallet.SplitCode(code), qr.Encode)
 }
 
+// printSignedCode prints the code that action signs.
+func (f *codeFlags) printSignedCode(ctx context.Context, action wallet.Action) error {
+	reply, err := wallet.SendCommand(ctx, f.Directory, wallet.Command{Action: action})
+	if err != nil {
+		return err
+	}
+	return f.printCode(reply.Code, map[string]string{"code": reply.Code})
+}
+
 // writePictures writes one image for each part: firstPath, then firstPath with -2 before its extension, and so on. It
 // does nothing if firstPath is empty.
 func writePictures(firstPath string, parts []string, encode func(string) ([]byte, error)) error {

@@ -1,11 +1,11 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/netip"
 	"os"
 	"strings"
@@ -153,16 +153,16 @@ func TestWalletPaysAnIDAndAListOnce(t *testing.T) {
 	shell.requireRefusal("pay 2"+shop[1:]+" 1", "mistyped")
 	shell.requireRefusal("pay "+shop+" 12.50 --id bread --wait 1ns", "do not pay again or in cash")
 	shell.requireRefusal("retry bread", "still open")
-	shell.requireRefusal("resolve bread pay")
 	shell.requireRefusal("receipt bread bread.receipt", "no receipt")
 	shell.requireRefusal("balance", "offline", "Not checked yet")
 
 	shell.writeFile("list.csv", fmt.Sprintf("Title\nAccount;Amount\n%s;5\n%s;7,50\n", shop, ledger.FormatAccount(2)))
 	shell.requireRefusal("pay-list list.csv --wait 0", `row 1: "Title"`, "--total")
 	shell.requireRefusal("pay-list list.csv --total 1250XTS --wait 0", "the total differs")
-	shell.requireRefusal("pay-list list.csv --total 12.50XTS --id market --wait 0", "1 of the 2 accounts", "bread")
-	shell.requireSuccess("pay-list list.csv --total 12.50XTS --id market --repeat --wait 0", `header in row 2, accounts from column A "Account"`, "12.50 XTS to 2 accounts")
-	shell.requireRefusal("pay-list list.csv --total 12.50XTS --wait 0", "already paid", "--repeat")
+	for range 2 {
+		shell.requireSuccess("pay-list list.csv --total 12.50XTS --id market --wait 0", `header in row 2, accounts from column A "Account"`, "12.50 XTS to 2 accounts")
+	}
+	shell.requireRefusal("pay-list list.csv --total 12.50XTS --wait 0", "latest list, market", "--repeat", "--continue")
 	shell.requireSuccess("pay-list list.csv --total 12.50XTS --repeat --id second --wait 0")
 	shell.requireSuccess("cancel second --wait 0", "Not cancelled yet")
 	shell.requireSuccess("status second", "Cancelling")
@@ -191,7 +191,9 @@ func TestWalletExchangesCodesAsTextAndPictures(t *testing.T) {
 	shell.requireSuccess("sell 12.50 --wallet shop")
 	shell.requireRefusal("collect "+code+" --wallet shop", "not for this sale")
 
-	shell.requireSuccess("pay "+ledger.FormatAccount(2)+" 1 --carry --id favour", client.PaymentCodePrefix)
+	favour := shell.requireSuccess("pay "+ledger.FormatAccount(2)+" 1 --carry --id favour", client.PaymentCodePrefix)
+	shell.requireRefusal("scan "+favour+" --wait 0 --wallet shop", "pays 1.00 XTS from "+ledger.FormatAccount(0), "nothing was done")
+	shell.requireSuccess("scan "+favour+" --yes --wait 0 --wallet shop", "Carrying")
 	shell.requireSuccess("status favour", client.PaymentCodePrefix)
 	shell.requireRefusal("send favour --wait 0", "no signal")
 	shell.requireSuccess("status favour", client.PaymentCodePrefix)
@@ -203,10 +205,12 @@ func TestWalletPaysAListOfOneRowOnce(t *testing.T) {
 	shell := newWalletShell(t)
 	shell.startOfflineWallet("wallet", 0)
 	shell.writeFile("list.csv", "account,amount\n"+ledger.FormatAccount(1)+",5\n")
-	shell.requireSuccess("pay-list list.csv --wait 0", "Queued")
-	shell.requireRefusal("pay-list list.csv --wait 0", "already paid", "--repeat")
-	shell.requireRefusal("pay-list list.csv --repeat --wait 0", "already paid", "new --id")
-	shell.requireRefusal("pay-list list.csv --id second --wait 0", "already paid", "--repeat")
+	for _, flags := range []string{"", "", " --repeat"} {
+		shell.requireSuccess("pay-list list.csv --wait 0"+flags, "Payment list:", "Queued")
+	}
+	shell.requireRefusal("pay-list list.csv --id second --wait 0", "latest list, list", "--repeat")
+	shell.writeFile("edited.csv", "account,amount\n"+ledger.FormatAccount(2)+",5\n")
+	shell.requireRefusal("pay-list edited.csv --id list --wait 0", "await their outcome")
 	shell.requireSuccess("pay-list list.csv --repeat --id second --wait 0", "Queued")
 }
 
@@ -220,49 +224,6 @@ func TestWalletRecognisesARepeatedCommand(t *testing.T) {
 	shell.requireSuccess(command+" --id further", "Queued")
 	shell.requireRefusal(command, "the same payment", "new --id")
 	shell.requireSuccess(command+" --id invoice-7", "Queued")
-}
-
-// formatList returns a file of 30 rows of 5.00, except for changedRows, which maps an index to its row.
-func formatList(changedRows map[int]string) string {
-	text := "account,amount\n"
-	for index := range 30 {
-		text += cmp.Or(changedRows[index], ledger.FormatAccount(uint32(index+1))+",5") + "\n"
-	}
-	return text
-}
-
-func TestWalletPaysOnlyTheCorrectedRows(t *testing.T) {
-	shell := newWalletShell(t)
-	shell.startOfflineWallet("wallet", 0)
-	shell.writeFile("list.csv", formatList(nil))
-	shell.requireSuccess("pay-list list.csv --id first --wait 0", "150.00 XTS to 30 accounts")
-
-	changedRows := map[int]string{7: ledger.FormatAccount(77) + ",5"}
-	shell.writeFile("list.csv", formatList(changedRows))
-	shell.requireRefusal("pay-list list.csv --wait 0", "29 of the 30 accounts are already paid", "last by first", "--corrects")
-	shell.requireRefusal("pay-list list.csv --corrects first --id fix --wait 0", "omit --id")
-	shell.requireSuccess("pay-list list.csv --corrects first --wait 0", "5.00 XTS to "+ledger.FormatAccount(77))
-	shell.requireRefusal("pay-list list.csv --corrects first --wait 0", "every row is already paid")
-
-	changedRows[0], changedRows[1] = ledger.FormatAccount(1)+",50", ledger.FormatAccount(2)+",4"
-	shell.writeFile("list.csv", formatList(changedRows))
-	undecided := "separately: " + ledger.FormatAccount(1) + ", " + ledger.FormatAccount(2)
-	shell.requireRefusal("pay-list list.csv --corrects first --wait 0", undecided)
-
-	changedRows[2] = ledger.FormatAccount(78) + ",6"
-	shell.writeFile("list.csv", formatList(changedRows))
-	shell.requireRefusal("pay-list list.csv --corrects absent --wait 0", "no first list absent")
-	shell.requireRefusal("pay-list list.csv --corrects first --wait 0", "6.00 XTS to "+ledger.FormatAccount(78), undecided)
-}
-
-func TestRefusalOfARetrySuggestsNoID(t *testing.T) {
-	refusal := wallet.NewError(wallet.KindRepeatedList, "error.repeated_list", "today")
-	for key, expectsID := range map[string]bool{"second": true, wallet.GetRetryKey("first"): false} {
-		message := addOrderRemedy(wallet.Order{Key: key, Corrects: "first"}, refusal).Error()
-		if strings.Contains(message, "--id") != expectsID || !strings.Contains(message, "--repeat") {
-			t.Errorf("the refusal of %s is %q; expected --repeat, and --id: %v", key, message, expectsID)
-		}
-	}
 }
 
 func TestWalletRepairsOrRefusesAWrappedRequest(t *testing.T) {
@@ -294,4 +255,23 @@ func TestWalletEnrolsFromPictures(t *testing.T) {
 	shell.requireRefusal("accept grants.txt", "several codes")
 	shell.requireSuccess("accept grant.png", ledger.FormatAccount(1))
 	shell.requireRefusal("accept grant.png", "already accepted")
+}
+
+func TestCommandWaitsForAWalletThatIsStarting(t *testing.T) {
+	shell := newWalletShell(t)
+	created, err := wallet.Create("wallet", shell.genesis, "test passphrase", client.NewCredentials())
+	shell.requireNoError(err)
+	defer created.Close()
+	results := make(chan error, 1)
+	go func() {
+		_, err := wallet.SendCommand(t.Context(), "wallet", wallet.Command{})
+		results <- err
+	}()
+	time.Sleep(50 * time.Millisecond) // The delay of the start is the input under test.
+	listener, err := created.ListenControl(t.Context())
+	shell.requireNoError(err)
+	server := &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, "{}") })}
+	go func() { _ = server.Serve(listener) }()
+	defer server.Close()
+	shell.requireNoError(<-results)
 }

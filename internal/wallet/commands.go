@@ -2,12 +2,8 @@ package wallet
 
 import (
 	"fmt"
-	"maps"
-	"slices"
-	"strings"
 
 	"github.com/bilvana/mixledger/client"
-	"github.com/bilvana/mixledger/internal/ledger"
 )
 
 // Action is what a Command does.
@@ -15,31 +11,30 @@ type Action string
 
 // The actions. Each names the fields of Command that it reads.
 const (
-	ActionGetOverview       Action = ""
-	ActionGetSnapshot       Action = "get_snapshot"
-	ActionFormatStatus      Action = "format_status" // returns text, which is far smaller than the rows of a long history
-	ActionGetIncoming       Action = "get_incoming"
-	ActionRefresh           Action = "refresh"
-	ActionSignBalanceCode   Action = "sign_balance_code"
-	ActionPay               Action = "pay"                // Order
-	ActionGetPayment        Action = "get_payment"        // Key
-	ActionCancel            Action = "cancel"             // Key
-	ActionSignCancelCode    Action = "sign_cancel_code"   // Key
-	ActionSend              Action = "send"               // Key
-	ActionPayAgain          Action = "pay_again"          // Key of a held payment
-	ActionPayAll            Action = "pay_all"            // Key of a held payment
-	ActionDismiss           Action = "dismiss"            // Key of a held payment
-	ActionPrepareRetry      Action = "prepare_retry"      // Key, and the payout name in Text
-	ActionPrepareCorrection Action = "prepare_correction" // Order
-	ActionExportReceipts    Action = "export_receipts"    // Key
-	ActionCreateSale        Action = "create_sale"        // Amount
-	ActionGetSale           Action = "get_sale"           // Key
-	ActionCollect           Action = "collect"            // Key of the sale, and the code in Text
-	ActionCollectFurther    Action = "collect_further"    // as ActionCollect
-	ActionCloseSale         Action = "close_sale"         // Key, and the selector of an arrival, if any, in Text
-	ActionScan              Action = "scan"               // Text
-	ActionCarry             Action = "carry"              // Text
-	ActionGetCarried        Action = "get_carried"        // Key
+	ActionGetOverview      Action = ""
+	ActionGetSnapshot      Action = "get_snapshot"
+	ActionFormatStatus     Action = "format_status" // returns text, which is far smaller than the rows of a long history
+	ActionGetIncoming      Action = "get_incoming"
+	ActionRefresh          Action = "refresh"
+	ActionSignBalanceCode  Action = "sign_balance_code"
+	ActionPay              Action = "pay"              // Order
+	ActionGetPayment       Action = "get_payment"      // Key
+	ActionCancel           Action = "cancel"           // Key
+	ActionSignCancelCode   Action = "sign_cancel_code" // Key
+	ActionSend             Action = "send"             // Key
+	ActionPrepareRetry     Action = "prepare_retry"    // Key
+	ActionConfirmNewKeys   Action = "confirm_new_keys"
+	ActionTakeOver         Action = "take_over"
+	ActionSignTakeoverCode Action = "sign_takeover_code"
+	ActionExportReceipts   Action = "export_receipts" // Key
+	ActionCreateSale       Action = "create_sale"     // Amount
+	ActionGetSale          Action = "get_sale"        // Key
+	ActionCollect          Action = "collect"         // Key of the sale, and the code in Text
+	ActionCollectFurther   Action = "collect_further" // as ActionCollect
+	ActionCloseSale        Action = "close_sale"      // Key, and the selector of an arrival, if any, in Text
+	ActionScan             Action = "scan"            // Text
+	ActionCarry            Action = "carry"           // Text
+	ActionGetCarried       Action = "get_carried"     // Key
 )
 
 // Command is one request on the control socket.
@@ -59,27 +54,19 @@ type Reply struct {
 	Payment client.Payment `json:"payment,omitzero"`
 	Order   Order          `json:"order,omitzero"`
 	Scan    ScanResult     `json:"scan,omitzero"` // also holds the sale or the carried code of other actions
-	// LaterKeys holds the retries and corrections that have taken over unpaid rows of Payment.
-	LaterKeys []string `json:"later_keys,omitempty"`
-	// IsRepeated marks the reply to ActionPay for a sale that was final before it.
-	IsRepeated bool            `json:"repeated,omitempty"`
-	Undecided  []ledger.Output `json:"undecided,omitempty"` // of a correction
-	Text       string          `json:"text,omitempty"`
-	Code       string          `json:"code,omitempty"`
-	Receipts   [][]byte        `json:"receipts,omitempty"`
+	// IsRepeated marks the reply to an ActionPay that found its payment final, and started no attempt.
+	IsRepeated bool     `json:"repeated,omitempty"`
+	Text       string   `json:"text,omitempty"`
+	Code       string   `json:"code,omitempty"`
+	Receipts   [][]byte `json:"receipts,omitempty"`
 }
 
 // SummarizePayment describes the reply's payment.
 func (r *Reply) SummarizePayment() Summary {
-	summarize := r.Summarize
 	if r.IsRepeated {
-		summarize = r.SummarizeRepeat
+		return r.SummarizeRepeat(r.Payment)
 	}
-	summary := summarize(r.Payment)
-	if len(r.LaterKeys) > 0 {
-		summary.Detail = joinSentences(summary.Detail, r.translate("detail.later_payments", strings.Join(r.LaterKeys, ", ")))
-	}
-	return summary
+	return r.Summarize(r.Payment)
 }
 
 // HasAnswered reports whether r answers the ActionRefresh that had the reply first. A watched sale starts the next
@@ -106,7 +93,7 @@ func isInProgress(payment client.Payment) bool {
 }
 
 func (s *Session) executeCommand(command Command) (reply Reply, err error) {
-	if err := s.checkFork(command.Action); err != nil {
+	if err := s.checkStopped(command.Action); err != nil {
 		return Reply{Snapshot: s.GetOverview()}, err
 	}
 	switch command.Action {
@@ -122,7 +109,7 @@ func (s *Session) executeCommand(command Command) (reply Reply, err error) {
 		reply.Code, err = s.SignQueryCode()
 	case ActionPay:
 		reply.Payment, err = s.Pay(command.Order)
-		reply.IsRepeated = reply.Payment.Status.IsFinal() && command.Order.SaleID != ""
+		reply.IsRepeated = reply.Payment.Status.IsFinal()
 	case ActionGetPayment:
 		reply.Payment, err = s.Client.GetPayment(command.Key)
 	case ActionCancel:
@@ -131,14 +118,14 @@ func (s *Session) executeCommand(command Command) (reply Reply, err error) {
 		reply.Code, err = s.Client.SignCancelCode(command.Key)
 	case ActionSend:
 		reply.Payment, err = s.SendDirectly(command.Key)
-	case ActionPayAgain, ActionDismiss:
-		reply.Payment, err = s.Client.ResolveHeld(command.Key, command.Action == ActionPayAgain)
-	case ActionPayAll:
-		reply.Payment, err = s.Client.PayAllHeld(command.Key)
 	case ActionPrepareRetry:
-		reply.Order, err = s.PrepareRetry(command.Key, command.Text)
-	case ActionPrepareCorrection:
-		reply.Order, reply.Undecided, err = s.PrepareCorrection(command.Order)
+		reply.Order, err = s.PrepareRetry(command.Key, nil)
+	case ActionConfirmNewKeys:
+		err = s.Client.ConfirmNewKeys()
+	case ActionTakeOver:
+		err = s.Client.TakeOver()
+	case ActionSignTakeoverCode:
+		reply.Code, err = s.Client.SignTakeoverCode()
 	case ActionExportReceipts:
 		reply.Receipts, err = s.Client.ExportReceipts(command.Key)
 	case ActionCreateSale:
@@ -159,9 +146,6 @@ func (s *Session) executeCommand(command Command) (reply Reply, err error) {
 		reply.Scan.Carried, err = getPointer(s.Client.GetCarried(command.Key))
 	default:
 		err = fmt.Errorf("the running wallet does not know the action %q; restart it", command.Action)
-	}
-	if slices.ContainsFunc(reply.Payment.Rows, IsUnpaid) {
-		reply.LaterKeys = slices.Compact(slices.Sorted(maps.Values(s.GetListView(reply.Payment.Key).LaterKeys)))
 	}
 	reply.Snapshot = s.GetOverview()
 	if command.Action == ActionGetIncoming || command.Action == ActionRefresh {

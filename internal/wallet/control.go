@@ -21,6 +21,8 @@ const (
 	errorKindHeader       = "Error-Kind"
 	maxControlRequestSize = 4 << 20
 	maxSocketPathSize     = 103 // sun_path on macOS; Linux allows 107
+	startTimeout          = 3 * time.Second
+	pollInterval          = 100 * time.Millisecond
 )
 
 // ListenControl opens the control socket. The wallet directory's mode is its access control, so no other user can
@@ -61,7 +63,7 @@ func NewControlHandler(session *Session, updates *Updates) http.Handler {
 			return
 		}
 		// A write error means that the caller has disconnected.
-		for json.NewEncoder(writer).Encode(reply) == nil && command.Follow && isInProgress(reply.Payment) {
+		for json.NewEncoder(writer).Encode(reply) == nil && command.Follow && isInProgress(reply.Payment) && !reply.Health.IsReplaced {
 			_ = http.NewResponseController(writer).Flush()
 			select {
 			case reply.Payment = <-changes:
@@ -79,6 +81,16 @@ func NewControlHandler(session *Session, updates *Updates) http.Handler {
 	})
 }
 
+// dialControl connects to the wallet in directory. It gives one that is just starting startTimeout to listen.
+func dialControl(ctx context.Context, directory string) (net.Conn, error) {
+	for deadline := time.Now().Add(startTimeout); ; time.Sleep(pollInterval) {
+		connection, err := new(net.Dialer).DialContext(ctx, "unix", filepath.Join(directory, socketName))
+		if err == nil || ctx.Err() != nil || CheckExists(directory) != nil || time.Now().After(deadline) {
+			return connection, err
+		}
+	}
+}
+
 // openReplies passes command to the wallet that runs in directory, and returns the stream of its replies.
 func openReplies(ctx context.Context, directory string, command Command) (io.ReadCloser, error) {
 	// The flag parser and JSON replace each invalid byte by U+FFFD, which makes different IDs equal.
@@ -94,7 +106,7 @@ func openReplies(ctx context.Context, directory string, command Command) (io.Rea
 		return nil, err
 	}
 	transport := &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, "unix", filepath.Join(directory, socketName))
+		return dialControl(ctx, directory)
 	}}
 	response, err := transport.RoundTrip(request)
 	if failed, ok := errors.AsType[*net.OpError](err); ok && failed.Op == "dial" {
@@ -155,7 +167,7 @@ func FollowPayment(ctx context.Context, directory string, command Command, timeo
 	}
 	err = readReply()
 	defer time.AfterFunc(timeout, cancel).Stop()
-	for err == nil && timeout > 0 && !latest.IsOffline && isInProgress(latest.Payment) {
+	for err == nil && timeout > 0 && !latest.IsOffline && !latest.Health.IsReplaced && isInProgress(latest.Payment) {
 		if err = readReply(); err != nil && streamContext.Err() != nil {
 			return latest, context.Cause(ctx) // nil after the timeout
 		}
@@ -166,7 +178,6 @@ func FollowPayment(ctx context.Context, directory string, command Command, timeo
 // WaitForReply sends command, and then polls the wallet until isDone accepts a reply or timeout passes. The polls
 // name the sale or the carried code of the first reply. It returns the latest reply, also with an error.
 func WaitForReply(ctx context.Context, directory string, command Command, timeout time.Duration, isDone func(*Reply) bool) (latest *Reply, err error) {
-	const pollInterval = 100 * time.Millisecond
 	for deadline := time.Now().Add(timeout); ; command = latest.buildPoll() {
 		reply, err := SendCommand(ctx, directory, command)
 		if err != nil {

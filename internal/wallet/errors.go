@@ -23,7 +23,12 @@ const (
 	KindOwnAccount      ErrorKind = "own_account"
 	KindRepeatedList    ErrorKind = "repeated_list"
 	KindRepeatedPayment ErrorKind = "repeated_payment"
-	KindUndecidedRows   ErrorKind = "undecided_rows"
+	KindNameInUse       ErrorKind = "name_in_use"
+	KindCancelledRows   ErrorKind = "cancelled_rows"
+	KindHeldRows        ErrorKind = "held_rows"
+	KindForgottenKey    ErrorKind = "key_may_be_forgotten"
+	KindReadingHistory  ErrorKind = "reading_history"
+	KindNotSynchronized ErrorKind = "not_synchronized"
 	KindNotConnected    ErrorKind = "not_connected"
 	KindWrongSale       ErrorKind = "wrong_sale"
 	KindTooManySales    ErrorKind = "too_many_sales"
@@ -82,6 +87,7 @@ var clientErrors = []struct {
 	{client.ErrStoreCorrupt, KindWalletCorrupt},
 	{client.ErrStorage, "storage_failed"},
 	{client.ErrFork, "ledger_forked"},
+	{client.ErrReplaced, "replaced"},
 	{client.ErrWrongAccount, "wrong_account"},
 	{client.ErrClosed, "wallet_closed"},
 	{client.ErrInvalidPhrase, "invalid_phrase"},
@@ -91,13 +97,15 @@ var clientErrors = []struct {
 	{client.ErrAlreadyFinal, "already_final"},
 	{client.ErrUnknownPayment, "unknown_payment"},
 	{client.ErrNoReceipt, KindNoReceipt},
-	{client.ErrNotHeld, "not_held"},
-	{client.ErrPartlyHeld, "partly_held"},
+	{client.ErrPaymentOpen, "payment_open"},
+	{client.ErrRepeatsLatestList, KindRepeatedList},
+	{client.ErrReadingHistory, KindReadingHistory},
+	{client.ErrKeyMayBeForgotten, KindForgottenKey},
 	{client.ErrWrongNetwork, "wrong_network"},
 	{client.ErrWrongSale, KindWrongSale},
 	{client.ErrInvalidProof, KindInvalidProof},
 	{client.ErrInvalidCode, KindInvalidCode},
-	{client.ErrNotSynchronized, "not_synchronized"},
+	{client.ErrNotSynchronized, KindNotSynchronized},
 	{fs.ErrNotExist, KindNoWallet},
 }
 
@@ -119,7 +127,13 @@ func translateError(catalogue *locale.Catalogue, err error) (message string, fou
 	if translatable, ok := errors.AsType[*messageError](err); ok {
 		return catalogue.Format(translatable.key, translatable.arguments...), true
 	}
-	switch {
+	switch latest, isLatest := errors.AsType[*client.LatestListError](err); {
+	case isLatest && latest.Key == "":
+		return catalogue.Format("error.repeats_read_list", latest.RowCount), true
+	case isLatest:
+		return catalogue.Format("error.repeats_list", latest.RowCount, QuoteText(latest.Key), FormatTime(latest.CreatedAt)), true
+	case errors.Is(err, client.ErrReplaced):
+		return catalogue.Format("hint.replaced"), true
 	case errors.Is(err, client.ErrPaidEarlier):
 		return catalogue.Format("error.paid_earlier"), true
 	case errors.Is(err, client.ErrPruned):

@@ -1,329 +1,324 @@
 package wallet
 
 import (
-	"errors"
 	"fmt"
-	"slices"
+	"strings"
 	"testing"
-	"time"
 
 	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/lab/phonenet"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
-// testPayer is the wallet of account 0, with a history of 2 payments.
-type testPayer struct {
-	*Session
-	t       *testing.T
-	network *phonenet.Network
-	config  client.Config
-}
-
-func runPayer(t *testing.T, test func(*testing.T, *testPayer)) {
-	phonenet.Run(t, 1, phonenet.UseShortDelays, func(t *testing.T, n *phonenet.Network) {
-		config := buildPhoneConfig(n, 0)
-		config.HistoryLimit = 2
-		test(t, &testPayer{openSession(t, config, false), t, n, config})
-	})
-}
-
-// payOrder returns the key of order once that is final or held.
-func (p *testPayer) payOrder(order Order) string {
-	key := must(p.Pay(order)).Key
-	p.network.WaitUntil("the outcome of "+key, 10*time.Minute, func() bool { return !isInProgress(must(p.Client.GetPayment(key))) })
-	return key
-}
-
-func (p *testPayer) payPurchases(count int) {
-	for range count {
-		p.payOrder(Order{Key: time.Now().String(), Outputs: []ledger.Output{{Recipient: unknownAccount + 1, Amount: 1}}})
+func requireNotice(t *testing.T, summary Summary, expected ...string) {
+	t.Helper()
+	for _, text := range expected {
+		if line := FormatPayment(summary); !strings.Contains(line, text) {
+			t.Fatalf("the status is %q, expected %q in it", line, text)
+		}
 	}
 }
 
-func (p *testPayer) restartAfter(duration time.Duration) {
-	requireNoError(p.t, p.Close())
-	time.Sleep(duration)
-	p.Session = openSession(p.t, p.config, false)
-	p.network.WaitUntil("the wallet is ready", time.Minute, func() bool { return p.Client.GetHealth().Ready })
-}
-
-// payCancelledList enters the list "list", and cancels it in time.
-func (p *testPayer) payCancelledList(recipients ...uint32) {
-	must(p.Pay(buildListOrder("list", recipients...)))
-	must(p.Cancel("list"))
-	p.payOrder(buildListOrder("list", recipients...))
-}
-
-func (p *testPayer) expectPaid(expected ...uint32) {
-	p.t.Helper()
-	var recipients []uint32
-	for _, transaction := range p.network.ListExecuted(0) {
-		for index, output := range transaction.Outputs {
-			if transaction.Outcomes[index] == ledger.OutcomeConfirmed {
-				recipients = append(recipients, output.Recipient)
+func TestRepeatedListPaysOnlyWhatIsUnpaid(t *testing.T) {
+	runPayer(t, func(t *testing.T, p *testPayer) {
+		requireNotice(t, p.payOrder(buildListOrder("list", 1, 2, unknownAccount)), "Partly paid", "2 of 3 rows paid now")
+		requireNotice(t, p.payOrder(buildListOrder("list", 1, 2, unknownAccount)), "Partly paid", "0 of 3 rows paid now", "2 paid earlier")
+		corrected := p.payOrder(buildListOrder("list", 3, 2, 1))
+		requireNotice(t, corrected, "0.30 XTS to 3 accounts", "Confirmed", "1 of 3 rows paid now (0.10 XTS)", "2 paid earlier")
+		for _, row := range corrected.Rows {
+			if IsUnpaid(row) {
+				t.Errorf("the corrected list has the unpaid row %+v", row)
 			}
 		}
-	}
-	if slices.Sort(recipients); !slices.Equal(recipients, expected) {
-		p.t.Errorf("the ledger has paid %v, expected %v", recipients, expected)
-	}
-}
-
-func TestRetrySkipsACorrectedRow(t *testing.T) {
-	runPayer(t, func(t *testing.T, p *testPayer) {
-		p.payCancelledList(1, 2, 9)
-		staleRetry := must(p.PrepareRetry("list", ""))
-		p.payOrder(must(p.PrepareRowCorrection("list", 2, ledger.Output{Recipient: 3, Amount: 10})))
-		staleRetry.IsRepeat = true
-		_, err := p.Pay(staleRetry)
-		requireError(t, err, "in the meantime")
-		p.restartAfter(2 * repeatWindow)
-		_, err = p.PrepareRowCorrection("list", 2, ledger.Output{Recipient: 4, Amount: 10})
-		requireKind(t, err, KindNothingToRetry)
-		for range 2 {
-			p.payOrder(must(p.PrepareRowCorrection("list", 2, ledger.Output{Recipient: 3, Amount: 10})))
-			p.payOrder(must(p.PrepareRetry("list", "")))
-		}
-		_, err = prepareCorrection(p.Session, buildListOrder("old file", 1, 2, 9))
-		requireKind(t, err, KindUndecidedRows)
+		requireNotice(t, p.payOrder(buildListOrder("list", 1, 2, 3)), "Already paid", "0 of 3 rows paid now", "3 paid earlier")
 		p.expectPaid(1, 2, 3)
 	})
 }
 
-func TestRetrySkipsTheRowsThatACorrectedFileHasRemoved(t *testing.T) {
-	runPayer(t, func(t *testing.T, p *testPayer) {
-		p.payCancelledList(1, 8, 9)
-		p.payOrder(must(prepareCorrection(p.Session, buildListOrder("fix", 1, 2))))
-		_, err := p.PrepareRetry("list", "")
-		requireKind(t, err, KindNothingToRetry)
-		p.expectPaid(1, 2)
-	})
-}
-
-func TestCorrectedFileOfALaterWeekPaysItsRow(t *testing.T) {
-	runPayer(t, func(t *testing.T, p *testPayer) {
-		for index, order := range []Order{buildListOrder("week-1", 1, 2, 3), buildListOrder("week-2", 1, 2, 3), buildListOrder("list", 1, 2, unknownAccount)} {
-			order.IsRepeat = index > 0
-			p.payOrder(order)
-		}
-		fixed := buildListOrder("fix", 1, 2, 3)
-		if repeat := p.FindRepeat(fixed); repeat.List.Key != "list" || repeat.ListRowCount != 2 {
-			t.Errorf("the repeat is %+v, expected 2 paid rows of the latest list", repeat)
-		}
-		p.payOrder(must(prepareCorrection(p.Session, fixed)))
-		_, err := prepareCorrection(p.Session, fixed)
-		requireError(t, err, "every row")
-		p.expectPaid(1, 1, 1, 2, 2, 2, 3, 3, 3)
-	})
-}
-
-func TestListWithAPayoutCountsRowsThatOwnMoneyPaidAtAnotherAmount(t *testing.T) {
+func TestCorrectionOfAPaidAmountPaysNothing(t *testing.T) {
 	runPayer(t, func(t *testing.T, p *testPayer) {
 		p.payOrder(buildListOrder("list", 1, 2))
-		fixed := buildListOrder("fix", 2, 3)
-		fixed.Outputs[0].Amount, fixed.Payout = 11, "week"
-		_, err := p.Pay(fixed)
-		requireKind(t, err, KindRepeatedList)
-		fixed.Corrects = "list"
-		if order, undecided, err := p.PrepareCorrection(fixed); err != nil || len(order.Outputs) != 1 || len(undecided) != 1 {
-			t.Errorf("the correction pays %v and leaves %v, with error %v; expected one row each", order.Outputs, undecided, err)
+		corrected := buildListOrder("list", 1, 2)
+		corrected.Outputs[0].Amount, corrected.Outputs[1].Amount = 11, 9
+		for range 2 {
+			requireNotice(t, p.payOrder(corrected), "Mismatched", "another amount")
 		}
-	})
-}
-
-func TestCorrectionKeepsThePayoutOfASecondRetry(t *testing.T) {
-	runPayer(t, func(t *testing.T, p *testPayer) {
-		p.payOrder(buildListOrder("list", unknownAccount, unknownAccount+1))
-		p.payOrder(must(p.PrepareRetry(p.payOrder(must(p.PrepareRetry("list", ""))), "week")))
-		if order := must(prepareCorrection(p.Session, buildListOrder("fix", 1, 2))); order.Payout != "week" {
-			t.Errorf("the correction has the payout %q, expected that of the second retry", order.Payout)
-		}
-	})
-}
-
-// Earlier versions stored no link, and only derived an amendment's key from its list's.
-func TestAmendmentsWithoutALinkBelongToTheirList(t *testing.T) {
-	runPayer(t, func(t *testing.T, p *testPayer) {
-		for _, order := range []Order{
-			buildListOrder("list", 1, unknownAccount), buildListOrder(GetRetryKey("list"), unknownAccount),
-			buildListOrder(deriveKey(deriveKey(correctionKeyPrefix, "list"), "source"), 2),
-		} {
-			must(p.Client.Pay(client.Order{Key: order.Key, Outputs: order.convert().Outputs}))
-			p.payOrder(order)
-		}
-		_, err := p.PrepareRetry(GetRetryKey("list"), "")
+		_, err := p.PrepareRetry("list", nil)
 		requireKind(t, err, KindNothingToRetry)
-		p.payOrder(must(prepareCorrection(p.Session, buildListOrder("fix", 1, 2, 3))))
-		p.expectPaid(1, 2, 3)
-	})
-}
 
-func TestListWhoseIDResemblesARetryCanBeCorrected(t *testing.T) {
-	runPayer(t, func(t *testing.T, p *testPayer) {
-		fixed := buildListOrder("fix", 1, 2)
-		fixed.Corrects = p.payOrder(buildListOrder("retry-march", 1, unknownAccount))
-		order, _, err := p.PrepareCorrection(fixed)
-		requireNoError(t, err)
-		p.payOrder(order)
+		// The retry must not take the paid rows for further rows of the file.
+		corrected.Outputs = append(corrected.Outputs, ledger.Output{Recipient: unknownAccount, Amount: 1})
+		p.payOrder(corrected)
+		p.payOrder(must(p.PrepareRetry("list", nil)))
 		p.expectPaid(1, 2)
 	})
 }
 
-func TestRerunOfMoreCommandsThanTheHistoryHoldsPaysNothing(t *testing.T) {
+func TestRejectedPaymentIsRetriedOrCorrectedUnderItsID(t *testing.T) {
 	runPayer(t, func(t *testing.T, p *testPayer) {
-		buildOrder := func(run string, account uint32) Order {
-			return Order{Key: fmt.Sprint(run, account), Outputs: []ledger.Output{{Recipient: 1 + account, Amount: 10}}, HasRandomKey: true}
-		}
-		for account := range uint32(5) {
-			p.payOrder(buildOrder("first", account))
-		}
-		p.restartAfter(repeatWindow / 2)
-		p.payPurchases(1)
-		for account := range uint32(5) {
-			_, err := p.Pay(buildOrder("second", account))
-			requireKind(t, err, KindRepeatedPayment)
-		}
-		p.restartAfter(repeatWindow)
-		p.payPurchases(1)
-		if shown, kept := len(p.Client.ListPayments()), len(p.Client.ListRetainedPayments()); shown != 2 || kept != 2 {
-			t.Errorf("after an hour the wallet shows %d payments and keeps %d, expected 2", shown, kept)
-		}
+		order := Order{Key: "rent", IsRetry: true, Outputs: []ledger.Output{{Recipient: 1, Amount: phonenet.OpeningBalance + 1}}}
+		requireNotice(t, p.payOrder(order), "Rejected", "insufficient funds")
+		order.Outputs[0].Amount = 10
+		requireNotice(t, p.payOrder(order), "Confirmed")
+		requireNotice(t, p.payOrder(order), "Already paid", "No money moved now")
+		order.Outputs[0].Recipient = 2
+		p.requireRefusal(order, GetErrorKind(client.ErrKeyReused))
+		p.expectPaid(1)
 	})
 }
 
-func TestListOutlastsLaterPurchases(t *testing.T) {
-	for _, recipients := range [][]uint32{{1}, {1, 2, unknownAccount}} {
-		t.Run(fmt.Sprint(recipients), func(t *testing.T) {
+func TestCancelledRowsArePaidOnlyWhenAsked(t *testing.T) {
+	for _, isRestored := range []bool{false, true} {
+		t.Run(fmt.Sprint("restored ", isRestored), func(t *testing.T) {
 			runPayer(t, func(t *testing.T, p *testPayer) {
-				p.payOrder(buildListOrder("list", recipients...))
-				p.payPurchases(2)
-				p.restartAfter(2 * repeatWindow)
-				p.payPurchases(2)
-				_, err := p.Pay(buildListOrder("changed", 1, 3))
-				requireKind(t, err, KindRepeatedList)
-				// A purchase that is gone may have paid the added account.
-				_, err = prepareCorrection(p.Session, buildListOrder("changed", 1, 3))
-				requireError(t, err, "left the wallet's history")
-				if _, err = p.PrepareRetry("list", ""); len(recipients) > 1 {
-					requireError(t, err, "left the wallet's history")
+				p.payCancelledList(1, 2)
+				order := buildListOrder("list", 1, 2)
+				if isRestored {
+					p.restoreFromPhrase()
+					_, _ = p.tryOrder(order) // It learns of the cancellation.
+				}
+				p.requireRefusal(order, KindCancelledRows)
+				p.requireRefusal(must(p.PrepareRetry("list", nil)), KindCancelledRows)
+
+				// A file without the cancelled rows does not make the wallet forget them.
+				p.payOrder(buildListOrder("list", 3))
+				p.requireRefusal(order, KindCancelledRows)
+				p.expectPaid(3)
+				order.PaysCancelled = true
+				p.payOrder(order)
+				p.expectPaid(1, 2, 3)
+			})
+		})
+	}
+}
+
+func TestRetrySkipsReplacedAndRemovedRows(t *testing.T) {
+	runPayer(t, func(t *testing.T, p *testPayer) {
+		p.payCancelledList(1, 8, 9)
+		staleRetry := must(p.PrepareRetry("list", nil))
+		correction := must(p.PrepareRetry("list", map[int]ledger.Output{1: {Recipient: 2, Amount: 10}}))
+		correction.Outputs = correction.Outputs[:2]
+		correction.PaysCancelled, staleRetry.PaysCancelled = true, true
+		for range 2 {
+			p.payOrder(correction)
+			p.requireRefusal(staleRetry, GetErrorKind(client.ErrKeyReused))
+			_, err := p.PrepareRetry("list", nil)
+			requireKind(t, err, KindNothingToRetry)
+			p.restartAfter(2 * repeatWindow)
+		}
+		p.expectPaid(1, 2)
+	})
+}
+
+func TestCorrectionWaitsForTheOpenAttempt(t *testing.T) {
+	runPayer(t, func(t *testing.T, p *testPayer) {
+		must(p.enterOrder(buildListOrder("list", 1, 9)))
+		p.requireRefusal(buildListOrder("list", 1, 2), GetErrorKind(client.ErrPaymentOpen))
+		must(p.Cancel("list"))
+		p.requireRefusal(buildListOrder("list", 1, 2), GetErrorKind(client.ErrPaymentOpen))
+		requireNotice(t, p.payOrder(buildListOrder("list", 9, 1)), "Cancelled")
+		p.expectPaid()
+	})
+}
+
+// Rows of a payout stay payable by its other payers, so own money must not pay them.
+func TestRetryKeepsThePayoutOfItsList(t *testing.T) {
+	runPayer(t, func(t *testing.T, p *testPayer) {
+		order := buildListOrder("list", 1, 2)
+		order.Payout = "wek"
+		requireNotice(t, p.payOrder(order), `spelling of the payout name "wek"`, "0.00 XTS of")
+		retry := must(p.PrepareRetry("list", nil))
+		retry.Payout = "week"
+		p.payOrder(retry)
+		if summary := p.payOrder(buildListOrder("list", 1, 3)); summary.PayoutName != "week" {
+			t.Errorf("the correction has the payout %q, expected week", summary.PayoutName)
+		}
+		p.expectPaid()
+	})
+}
+
+// Between two commands of one list, the wallet loses what it knew in one of several ways.
+func TestListIsPaidOnceWhateverItsWalletForgets(t *testing.T) {
+	for name, test := range map[string]struct {
+		forget    func(p *testPayer, backup map[string][]byte)
+		mayRefuse bool
+	}{
+		"purchases": {func(p *testPayer, _ map[string][]byte) {
+			p.restartAfter(2 * repeatWindow)
+			p.payPurchases(3)
+		}, false},
+		"pruning": {func(p *testPayer, _ map[string][]byte) { p.pruneLists() }, true},
+		"phrase":  {func(p *testPayer, _ map[string][]byte) { p.restoreFromPhrase() }, false},
+		"phrase and purchases": {func(p *testPayer, _ map[string][]byte) {
+			p.restoreFromPhrase()
+			p.payPurchases(ledger.WindowSize + 1)
+		}, false},
+		"backup":          {(*testPayer).restoreBackup, true},
+		"key replacement": {func(p *testPayer, _ map[string][]byte) { p.replaceKey() }, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runPayer(t, func(t *testing.T, p *testPayer) {
+				p.payOrder(buildListOrder("list", 1, unknownAccount))
+				backup := must(p.config.Store.Load())
+				p.payOrder(buildListOrder("list", 1, 2))
+				test.forget(p, backup)
+				underPayout := buildListOrder("list", 1, 2)
+				underPayout.Payout = "week"
+				for _, order := range []Order{buildListOrder("list", 2, 1), buildListOrder("list", 1, 2), underPayout} {
+					summary, err := p.tryOrder(order)
+					if !test.mayRefuse && (err != nil || summary.EarlierCount != 2) {
+						t.Fatalf("the repeat reads %q with the error %v, expected 2 rows that were paid earlier", FormatNotice(summary.Notice), err)
+					}
+				}
+				p.expectPaid(1, 2)
+				if !test.mayRefuse {
+					p.restoreFromPhrase() // This drops the payout.
+					p.payOrder(buildListOrder("list", 3, 2, 1))
+					p.expectPaid(1, 2, 3)
 				}
 			})
 		})
 	}
 }
 
-// pruneLists makes the wallet drop every earlier payment.
-func (p *testPayer) pruneLists() {
-	p.restartAfter(2 * repeatWindow)
-	p.payOrder(buildListOrder("later-1", 21, 22))
-	p.payOrder(buildListOrder("later-2", 23, 24))
-}
-
-func TestPrunedKeyKeepsItsOutcome(t *testing.T) {
-	runPayer(t, func(t *testing.T, p *testPayer) {
-		orders := map[string]Order{
-			"was made before":        buildListOrder("paid", 1, 2),
-			"moved no money":         buildListOrder("rejected", unknownAccount),
-			"cannot show which rows": buildListOrder("partly paid", 3, unknownAccount),
+func TestListUnderANewNameIsRefusedUntilItsCaseIsStated(t *testing.T) {
+	for name, forget := range map[string]func(*testPayer){
+		"same wallet": func(*testPayer) {}, "phrase": (*testPayer).restoreFromPhrase,
+		"key replacement": func(p *testPayer) {
+			p.replaceKey()
+			requireNoError(p.t, p.Client.ConfirmNewKeys())
+		},
+	} {
+		for _, isNewList := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", new list ", isNewList), func(t *testing.T) {
+				runPayer(t, func(t *testing.T, p *testPayer) {
+					p.payOrder(buildListOrder("week-1", 1, 2))
+					p.payPurchases(3)
+					forget(p)
+					order := buildListOrder("other", 3, 2, 1)
+					p.requireRefusal(order, KindRepeatedList)
+					underPayout := order
+					underPayout.Payout = "week"
+					p.requireRefusal(underPayout, KindRepeatedList)
+					order.IsRepeat, order.ContinuesLatestList = isNewList, !isNewList
+					for range 2 {
+						if summary := p.payOrder(order); !summary.IsSettled {
+							t.Fatalf("the list reads %q", FormatNotice(summary.Notice))
+						}
+					}
+					if isNewList {
+						p.expectPaid(1, 1, 2, 2, 3)
+					} else {
+						p.expectPaid(1, 2, 3)
+					}
+				})
+			})
 		}
-		for _, order := range orders {
-			p.payOrder(order)
-		}
-		p.pruneLists()
-		p.restartAfter(0)
-		for expected, order := range orders {
-			_, err := p.Pay(order)
-			requireKind(t, err, GetErrorKind(client.ErrAlreadyFinal))
-			requireError(t, errors.New(FormatError(err)), expected)
-		}
-		_, err := p.Pay(buildListOrder("paid", 5))
-		requireKind(t, err, GetErrorKind(client.ErrKeyReused))
-		_, err = p.Pay(buildListOrder("other", 2, 1))
-		requireKind(t, err, KindRepeatedList)
-	})
-}
-
-// The original's correction is no longer among the account's last 64 transactions.
-func TestBackupHoldsACorrectionThatItsOriginalPaidLongAgo(t *testing.T) {
-	runPayer(t, func(t *testing.T, p *testPayer) {
-		p.payOrder(buildListOrder("list", 1, unknownAccount))
-		records := must(p.config.Store.Load())
-		p.payOrder(must(prepareCorrection(p.Session, buildListOrder("fix", 1, 2, 3))))
-		p.config.Store = new(client.MemoryStore)
-		requireNoError(t, p.config.Store.Commit(records))
-		p.restartAfter(0)
-		p.payPurchases(ledger.WindowSize + 1)
-		p.payOrder(must(prepareCorrection(p.Session, buildListOrder("fix", 1, 2))))
-		p.expectPaid(1, 2, 3)
-	})
-}
-
-func TestRowThatItsPayoutPaidAtAnotherAmountIsNeitherPaidNorUnpaid(t *testing.T) {
-	row := client.Row{Status: client.StatusRejected, Reason: client.ReasonPaidOtherAmount}
-	summary := Snapshot{}.Summarize(client.Payment{Status: row.Status, Rows: []client.Row{row}})
-	if summary.IsSettled || summary.UnpaidCount > 0 || summary.Tone != ToneWarning || (Snapshot{}).DescribeRow(row).Tone != ToneWarning {
-		t.Errorf("the summary is %+v, expected a warning without a row to retry", summary)
 	}
 }
 
-func TestCorrectionWaitsForACancellation(t *testing.T) {
+// Every week's file has one name, and may have one set of rows.
+func TestFileNameIsAListsNameOnlyOnce(t *testing.T) {
 	runPayer(t, func(t *testing.T, p *testPayer) {
-		must(p.Pay(buildListOrder("list", 1, 9)))
-		must(p.Cancel("list"))
-		_, err := prepareCorrection(p.Session, buildListOrder("fix", 1, 2))
-		requireError(t, err, "once the list has its outcome")
-	})
-}
-
-func TestCorrectionOfAnOpenListKeepsTheDroppedRowFromARetry(t *testing.T) {
-	runPayer(t, func(t *testing.T, p *testPayer) {
-		list := buildListOrder("list", 1, unknownAccount)
-		must(p.Pay(list))
-		p.payOrder(must(prepareCorrection(p.Session, buildListOrder("fix", 1, 2))))
-		_, err := p.PrepareRetry(p.payOrder(list), "")
-		requireError(t, err, "replaced or removed")
-	})
-}
-
-func TestFileThatOnlyRemovesARowKeepsItFromARetry(t *testing.T) {
-	runPayer(t, func(t *testing.T, p *testPayer) {
-		p.payOrder(buildListOrder("list", 1, unknownAccount))
-		staleRetry := must(p.PrepareRetry("list", ""))
-		_, err := prepareCorrection(p.Session, buildListOrder("fix", 1))
-		requireError(t, err, "every row")
-		p.restartAfter(0)
-		_, err = p.Pay(staleRetry)
-		requireError(t, err, "in the meantime")
-		_, err = p.PrepareRetry("list", "")
-		requireKind(t, err, KindNothingToRetry)
-	})
-}
-
-func TestRestoredWalletHoldsTheCorrectionOfAListThatItEnteredAgain(t *testing.T) {
-	runPayer(t, func(_ *testing.T, p *testPayer) {
-		list, fixed := buildListOrder("list", 1, unknownAccount), buildListOrder("fix", 1, 2, 3)
-		p.payOrder(list)
-		p.payOrder(must(prepareCorrection(p.Session, fixed)))
-		p.config.Store = new(client.MemoryStore)
-		p.restartAfter(0)
-		p.payPurchases(ledger.WindowSize + 1)
-		p.payOrder(list)
-		p.payOrder(must(prepareCorrection(p.Session, buildListOrder("fix", 1, 2))))
+		buildFileOrder := func(payoutName string, recipients ...uint32) Order {
+			order := buildListOrder("", recipients...)
+			order.Payout = payoutName
+			order.NameListAfterFile("exports/week.csv")
+			return order
+		}
+		p.payOrder(buildFileOrder("", unknownAccount))
+		p.payOrder(buildFileOrder("", 1, 2))
+		for _, order := range []Order{buildFileOrder("", 1, 2), buildFileOrder("", 1, 2, 3)} {
+			for _, order.IsRepeat = range []bool{false, true} {
+				p.requireRefusal(order, KindNameInUse)
+			}
+		}
+		p.payOrder(buildListOrder("week", 1, 2, 3))
 		p.expectPaid(1, 2, 3)
+		if first, second := buildFileOrder("week-1", 1), buildFileOrder("week-2", 1); first.Key == second.Key || first.HasDefaultName {
+			t.Errorf("the files of two payouts are %+v and %+v, expected two names that can be repeated", first, second)
+		}
 	})
 }
 
-// The page offers to pay only the missing rows of a retry if one of its accounts has got money since.
-func TestNarrowedRetryRemovesNoOtherRowOfItsList(t *testing.T) {
+func TestRestoredWalletAsksOnceAboutIDsThatMayBeForgotten(t *testing.T) {
 	runPayer(t, func(t *testing.T, p *testPayer) {
-		p.payCancelledList(1, 2, 9)
-		correction := p.payOrder(must(p.PrepareRowCorrection("list", 2, ledger.Output{Recipient: unknownAccount, Amount: 10})))
-		p.payOrder(Order{Key: "single", Outputs: []ledger.Output{{Recipient: 1, Amount: 10}}})
-		narrowed, _, err := p.PrepareCorrection(must(p.PrepareRetry("list", "")))
-		requireNoError(t, err)
-		p.payOrder(narrowed)
-		p.payOrder(must(p.PrepareRowCorrection(correction, 0, ledger.Output{Recipient: 3, Amount: 10})))
-		p.expectPaid(1, 2, 3)
+		buildOrder := func(key string, recipient uint32) Order {
+			return Order{Key: key, IsRetry: true, Outputs: []ledger.Output{{Recipient: recipient, Amount: 10}}}
+		}
+		p.payOrder(buildOrder("rent", 1))
+		p.replaceKey()
+		if summary, err := p.tryOrder(buildOrder("rent", 1)); err == nil {
+			requireNotice(t, summary, "Not sent", "may have forgotten")
+		}
+		p.requireRefusal(buildOrder("rent", 1), KindForgottenKey)
+		p.requireRefusal(buildOrder("school", 2), KindForgottenKey)
+		must(p.executeCommand(Command{Action: ActionConfirmNewKeys}))
+		p.restartAfter(0)
+		p.payOrder(buildOrder("school", 2))
+		p.expectPaid(1, 2)
 	})
+}
+
+func TestReplacedWalletSaysSoAndPaysNothing(t *testing.T) {
+	runPayer(t, func(t *testing.T, p *testPayer) {
+		p.payOrder(buildListOrder("list", 1))
+		successor := openPayer(t, p.network, 2)
+		successor.restoreFromPhrase()
+		must(successor.executeCommand(Command{Action: ActionTakeOver}))
+		p.network.WaitUntil("the takeover", repeatWindow, func() bool { return !successor.Client.GetHealth().IsTakingOver })
+		requireNotice(t, p.payOrder(buildListOrder("late", 2)), "Another phone")
+		for _, action := range []Action{ActionPay, ActionRefresh, ActionCreateSale, ActionSignBalanceCode, ActionCancel, ActionPrepareRetry} {
+			_, err := p.executeCommand(Command{Action: action, Key: "list", Order: buildListOrder("list", 1)})
+			if err == nil || !strings.Contains(FormatError(err), "restore it from the recovery phrase") {
+				t.Errorf("%s returned %v, expected the advice for a replaced wallet", action, err)
+			}
+		}
+		if status := must(p.executeCommand(Command{Action: ActionFormatStatus})).Text; !strings.Contains(status, "Another phone") {
+			t.Errorf("the status is:\n%s", status)
+		}
+		p.expectPaid(1)
+	})
+}
+
+// heldClient has a list that an earlier version held, and counts its attempts.
+type heldClient struct {
+	Client
+	retryCount int
+}
+
+func (c *heldClient) GetPayment(key string) (client.Payment, error) {
+	row := client.Row{Output: client.Output{Recipient: client.AccountFromIndex(1), Amount: 10}, Status: client.StatusHeld}
+	return client.Payment{Key: key, IsList: true, Status: client.StatusHeld, Rows: []client.Row{row}}, nil
+}
+
+func (c *heldClient) Retry(order client.Order) (client.Payment, error) {
+	c.retryCount++
+	return c.GetPayment(order.Key)
+}
+
+func TestStoredHeldRowsAreSentOnlyWhenAsked(t *testing.T) {
+	runPayer(t, func(t *testing.T, p *testPayer) {
+		held := &heldClient{Client: p.Client}
+		p.Client = held
+		for _, order := range []Order{buildListOrder("list", 1), must(p.PrepareRetry("list", nil))} {
+			order.PaysCancelled = true
+			p.requireRefusal(order, KindHeldRows)
+			order.PaysHeld = true
+			p.payOrder(order)
+		}
+		if held.retryCount != 2 {
+			t.Errorf("the list got %d attempts, expected the 2 that were asked for", held.retryCount)
+		}
+	})
+}
+
+func TestRowThatWasPaidAtAnotherAmountIsNeitherPaidNorUnpaid(t *testing.T) {
+	for _, reason := range []client.Reason{client.ReasonPaidOtherAmount, client.ReasonOrderConflict, client.ReasonKeyMayBeForgotten} {
+		row := client.Row{Status: client.StatusRejected, Reason: reason}
+		summary := Snapshot{}.Summarize(client.Payment{Status: row.Status, Rows: []client.Row{row}})
+		if summary.IsSettled || IsUnpaid(row) || summary.Tone != ToneWarning || (Snapshot{}).DescribeRow(row).Tone != ToneWarning {
+			t.Errorf("the summary for %s is %+v, expected a warning", reason, summary)
+		}
+	}
 }

@@ -88,10 +88,8 @@ func (s Snapshot) DescribeIncomingAge() string { return s.describeProofAge(s.Bal
 func (s Snapshot) DescribeConnection() string {
 	percentage := fmt.Sprintf("%.0f%%", 100*s.Health.PathHealth)
 	switch health := s.Health; {
-	case health.IsForked:
-		return s.translate("hint.ledger_forked")
-	case health.HasStorageFailure:
-		return s.translate("hint.storage_failed")
+	case s.DescribeStop() != "":
+		return s.DescribeStop()
 	case s.IsOffline:
 		return s.translate("connection.offline")
 	case health.Problem != "" && health.Ready:

@@ -35,25 +35,23 @@ type Order struct {
 	// Payout names an approved payout. Without a name, PayoutID selects one.
 	Payout   string `json:"payout,omitempty"`
 	PayoutID []byte `json:"payout_id,omitempty"`
-	// IsList marks the rows of a file, so that a repeat is recognised even if there is only one.
+	// IsList marks the rows of a file, even if there is only one.
 	IsList bool `json:"list,omitempty"`
-	// HasRandomKey marks a key that the user did not choose. A single payment is then checked for a repeat too.
-	HasRandomKey bool `json:"random_key,omitempty"`
-	// IsRepeat pays although an earlier payment has paid the same accounts.
-	IsRepeat bool `json:"repeat,omitempty"`
-	// MayBeRerun marks a list whose command draws a new key each time that it is run. IsRepeat then confirms no
-	// payment that is open or within repeatWindow.
-	MayBeRerun bool `json:"rerun,omitempty"`
-	// IsKeyNew marks a key that was drawn at random for this order, as HasRandomKey and MayBeRerun do.
+	// HasDefaultName marks a list whose Key is only its file's name. It continues no list that may have paid.
+	HasDefaultName bool `json:"default_name,omitempty"`
+	// IsKeyNew marks a key that was drawn at random for this order.
 	IsKeyNew bool `json:"new_key,omitempty"`
-	// Corrects is the key of the list that a retry or a correction continues, and Revision identifies the state of
-	// the list when the order was prepared. RowIDs and RemovedRowIDs are those of client.ListLink.
-	Corrects      string `json:"corrects,omitempty"`
-	Revision      int    `json:"revision,omitempty"`
-	RowIDs        []int  `json:"row_ids,omitempty"`
-	RemovedRowIDs []int  `json:"removed_row_ids,omitempty"`
-
-	isReviewed bool // set by PayReviewed
+	// MayBeRerun marks a single payment whose command draws a new key at each run. Pay then refuses a FindRepeat.
+	MayBeRerun bool `json:"rerun,omitempty"`
+	// IsRepeat and ContinuesLatestList answer client.LatestListError.
+	IsRepeat            bool `json:"repeat,omitempty"`
+	ContinuesLatestList bool `json:"continues,omitempty"`
+	// IsRetry starts a later attempt if Key is in use. With a Revision, it does so only from that state of the payment.
+	IsRetry  bool   `json:"retry,omitempty"`
+	Revision string `json:"revision,omitempty"`
+	// PaysCancelled and PaysHeld confirm the rows that RetryPlan counts.
+	PaysCancelled bool `json:"pay_cancelled,omitempty"`
+	PaysHeld      bool `json:"pay_held,omitempty"`
 }
 
 func (o Order) isList() bool { return o.IsList || len(o.Outputs) != 1 }
@@ -76,21 +74,9 @@ func (o Order) convert() client.Order {
 	if strings.TrimSpace(o.Payout) != "" {
 		order.PayoutID = client.DerivePayoutID(o.Payout)
 	}
-	// FindRepeat cannot read another copy's list, so IsRepeat does not confirm one. A payout pays no row twice.
-	// A key of the user's does not exempt a list: its tags change if the file is edited or sorted.
-	order.HasRandomKey = o.isList() && !o.hasPayout()
-	order.IsRepeat = o.IsRepeat
-	order.IsKeyNew = o.SaleID == "" && (o.IsKeyNew || o.HasRandomKey || o.MayBeRerun || o.Corrects != "")
-	order.MayBeRerun = (o.HasRandomKey || o.isReviewed) && !o.isList() && !o.IsRepeat && o.SaleID == ""
-	if o.isList() {
-		order.List = &client.ListLink{Key: cmp.Or(o.Corrects, order.Key), RowIDs: o.RowIDs, RemovedRowIDs: o.RemovedRowIDs}
-	}
+	order.IsList, order.IsKeyNew = o.isList(), o.IsKeyNew && o.SaleID == ""
+	order.IsRepeat, order.ContinuesLatestList = o.IsRepeat, o.ContinuesLatestList
 	return order
-}
-
-// Matches reports whether payment has the rows and the payout of the order.
-func (o Order) Matches(payment client.Payment) bool {
-	return slices.Equal(listOutputs(payment.Rows), o.Outputs) && bytes.Equal(payment.PayoutID, o.convert().PayoutID)
 }
 
 // CheckListSize returns an error if a list of rowCount rows can never fit the wallet's queue.
@@ -111,8 +97,13 @@ func (s *Session) CheckRecipients(order Order) error {
 
 // IsUnpaid reports whether row is proven not to have reached its recipient, in this payment or under its payout.
 func IsUnpaid(row client.Row) bool {
-	isPaidOtherwise := IsAlreadyPaid(row) || row.Reason == client.ReasonPaidOtherAmount
+	isPaidOtherwise := IsAlreadyPaid(row) || isMismatch(row.Reason) || row.Reason == client.ReasonKeyMayBeForgotten
 	return row.Status == client.StatusCancelled || row.Status == client.StatusRejected && !isPaidOtherwise
+}
+
+// isMismatch reports whether the row's ID or payout has paid another amount.
+func isMismatch(reason client.Reason) bool {
+	return reason == client.ReasonPaidOtherAmount || reason == client.ReasonOrderConflict
 }
 
 // MayHavePaid reports whether any row of payment has reached its recipient, or still can.
@@ -129,56 +120,33 @@ func getOutcomeTime(payment client.Payment) time.Time {
 	return cmp.Or(payment.FinalAt, payment.CreatedAt)
 }
 
-func listOutputs(rows []client.Row) []ledger.Output {
-	outputs := make([]ledger.Output, len(rows))
-	for index, row := range rows {
-		outputs[index] = convertOutput(row.Output)
-	}
-	return outputs
-}
-
 // Pay durably queues order, or signs its code.
 func (s *Session) Pay(order Order) (client.Payment, error) {
 	s.orderMutex.Lock()
 	defer s.orderMutex.Unlock()
+	if repeat := s.FindRepeat(order); repeat != nil && order.MayBeRerun {
+		return client.Payment{}, NewError(KindRepeatedPayment, "error.repeated_payment", FormatTime(repeat.CreatedAt), QuoteText(repeat.Key))
+	}
 	return s.payLocked(order)
 }
 
-// PayReviewed is Pay after a review that showed the result of FindRepeat. order.IsRepeat confirms only the Repeat
-// whose Key is repeatedKey, and not a payment that was made since. It returns ErrUnconfirmedRepeat for any other.
-func (s *Session) PayReviewed(order Order, repeatedKey string) (client.Payment, error) {
+// PayReviewed is Pay after a review that showed the result of FindRepeat. It returns ErrUnconfirmedRepeat unless
+// confirmedKey is the key of that payment, which excludes one that was made since.
+func (s *Session) PayReviewed(order Order, confirmedKey string) (client.Payment, error) {
 	s.orderMutex.Lock()
 	defer s.orderMutex.Unlock()
-	repeat := s.FindRepeat(order)
-	if repeat != nil && (!order.IsRepeat || repeat.Key != repeatedKey) {
+	if repeat := s.FindRepeat(order); repeat != nil && repeat.Key != confirmedKey {
 		return client.Payment{}, ErrUnconfirmedRepeat
 	}
-	order.isReviewed = true
 	return s.payLocked(order)
 }
 
 func (s *Session) payLocked(order Order) (client.Payment, error) {
-	if err := s.CheckRecipients(order); err != nil {
-		return client.Payment{}, err
-	}
-	if err := s.checkRepeat(order); err != nil {
-		return client.Payment{}, err
-	}
-	// This comes second, since an outcome can prune the payments at any time.
-	if err := s.checkAmendment(order); err != nil {
+	if err := cmp.Or(s.checkStopped(ActionPay), s.CheckRecipients(order)); err != nil {
 		return client.Payment{}, err
 	}
 	if retry, found := s.findSaleRetry(order); found {
-		if err := s.checkFork(ActionPay); err != nil {
-			return client.Payment{}, err
-		}
 		return retry, nil
-	}
-	if order.IsCarried {
-		return s.Client.SignCode(order.convert(), order.SaleID)
-	}
-	if order.SaleID != "" {
-		return s.paySaleDirectly(order)
 	}
 	if order.Payout != "" && !slices.Contains(s.getState().PayoutNames, order.Payout) {
 		if err := s.updateState(func(state *localState) {
@@ -187,7 +155,21 @@ func (s *Session) payLocked(order Order) (client.Payment, error) {
 			return client.Payment{}, err
 		}
 	}
-	return s.Client.Pay(order.convert())
+	switch plan := s.PlanRetry(order); {
+	case order.IsCarried:
+		return s.Client.SignCode(order.convert(), order.SaleID)
+	case order.SaleID != "":
+		return s.paySaleDirectly(order)
+	case plan != nil:
+		return s.retryOrder(order, plan)
+	}
+	payment, err := s.Client.Pay(order.convert())
+	if errors.Is(err, client.ErrKeyReused) && order.IsList && order.Revision == "" {
+		if earlier, _ := s.Client.GetPayment(order.Key); earlier.IsList && !CanRetry(earlier) {
+			err = client.ErrPaymentOpen
+		}
+	}
+	return payment, err
 }
 
 // FindPayment returns the payment that Pay would return for a repeat of order, or the error of client.GetPayment.
@@ -203,7 +185,8 @@ func (s *Session) findSaleRetry(order Order) (_ client.Payment, found bool) {
 	if order.SaleID == "" {
 		return client.Payment{}, false
 	}
-	for key := GetRetryKey(order.GetKey()); ; key = GetRetryKey(key) {
+	for key := order.GetKey(); ; {
+		key = "retry-" + strings.ToLower(computeCodeDigest(key)[:16])
 		if retry, err := s.Client.GetPayment(key); err != nil || MayHavePaid(retry) {
 			return retry, err == nil && order.Matches(retry)
 		}
@@ -213,7 +196,7 @@ func (s *Session) findSaleRetry(order Order) (_ client.Payment, found bool) {
 // lacksSignal is false for a client that has stopped, whose own error names the cause.
 func (s *Session) lacksSignal() bool {
 	health := s.Client.GetHealth()
-	return !health.Ready && !health.HasStorageFailure && !health.IsForked
+	return !health.Ready && getStopError(health) == nil
 }
 
 func (s *Session) paySaleDirectly(order Order) (client.Payment, error) {

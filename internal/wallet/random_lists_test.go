@@ -71,30 +71,22 @@ func (r *randomRun) waitWhileInProgress(session *Session, key string) (payment c
 	return payment
 }
 
-// listRound is one file, such as a week's, in which each account is to be paid once.
+// listRound is one list, such as a week's, in which each account is to be paid once.
 type listRound struct {
-	rows   []ledger.Output
-	keys   []string // of its payments; the first is its list
-	isPaid map[uint32]bool
+	name                string
+	rows                []ledger.Output
+	isPaid, isCancelled map[uint32]bool
 }
 
-type preparedOrder struct {
-	round *listRound
-	order Order
-}
-
-// listModel is a user who never passes IsRepeat for an account that the round has paid, and otherwise does anything.
+// listModel is a user who gives each round its own name, and otherwise does anything.
 type listModel struct {
 	*randomRun
-	config   client.Config
-	payer    *Session
+	payer    *testPayer
 	bank     *Session
 	backup   map[string][]byte
 	rounds   []*listRound
-	prepared []preparedOrder
+	prepared []Order
 	keyCount int
-	// isRestored is set once the payer's history may lack payments that were not pruned.
-	isRestored bool
 }
 
 const (
@@ -103,6 +95,13 @@ const (
 	// listOperationCount takes a run beyond the default history, and beyond the ledger's window of 64 transactions.
 	listOperationCount = 160
 )
+
+func newListModel(run *randomRun, historyLimits ...int) listModel {
+	model := listModel{randomRun: run, payer: openPayer(run.T, run.network, pickElement(run, historyLimits))}
+	model.bank = openSession(run.T, buildPhoneConfig(run.network, bankAccount), false)
+	model.setBalance(25)
+	return model
+}
 
 func (m *listModel) drawKey() string {
 	m.keyCount++
@@ -124,160 +123,130 @@ func (m *listModel) editFile(round *listRound) {
 	round.rows = append(round.rows, added)
 }
 
-func (m *listModel) buildOrder(rows []ledger.Output) Order {
-	return Order{Key: m.drawKey(), Outputs: slices.Clone(rows), IsList: true, HasRandomKey: true}
+func (r *listRound) buildOrder() Order {
+	return Order{Key: r.name, Outputs: slices.Clone(r.rows), IsList: true, IsRetry: true}
 }
 
-// payOrder fails if the ledger credits an account that round has paid. It reports whether the wallet took order.
-func (m *listModel) payOrder(round *listRound, order Order) bool {
+// runOrder enters order, may cancel it or restart the wallet, and returns the rows that the ledger has credited. It
+// restores a wallet that turns out to be replaced.
+func (m *listModel) runOrder(order Order) (credited []ledger.Output, summary Summary, err error) {
 	balances := make(map[uint32]uint64)
 	for _, row := range order.Outputs {
 		balances[row.Recipient] = m.readBalance(row.Recipient)
 	}
-	_, err := m.payer.Pay(order)
-	m.logStep("round", slices.Index(m.rounds, round), "pay", fmt.Sprintf("%+v", order), err)
-	if err != nil {
-		return false
-	}
-	round.keys = append(round.keys, order.Key)
-	if m.waitWhileInProgress(m.payer, order.Key).Status == client.StatusHeld {
-		isPaid := slices.ContainsFunc(order.Outputs, func(row ledger.Output) bool { return round.isPaid[row.Recipient] })
-		m.logStep("held; pay again:", !isPaid)
-		must(m.payer.Client.ResolveHeld(order.Key, !isPaid))
-		m.waitWhileInProgress(m.payer, order.Key)
-	}
-	for account, before := range balances {
-		if m.readBalance(account) == before {
-			continue
+	reply, err := m.payer.enterOrder(order)
+	m.logStep(time.Now().Format(time.TimeOnly), fmt.Sprintf("%+v", order), err)
+	if err == nil {
+		switch m.random.IntN(8) {
+		case 0:
+			m.logStep("cancel")
+			_, _ = m.payer.Cancel(order.Key) // A replaced wallet refuses.
+		case 1:
+			m.payer.restartAfter(0)
 		}
-		if round.isPaid[account] {
-			m.reportViolation("account %d is paid twice", account)
-		}
-		round.isPaid[account] = true
+		summary = m.payer.waitForReply(reply).SummarizePayment()
+		m.logStep(summary.Rows)
 	}
-	return true
+	if m.payer.Client.GetHealth().IsReplaced {
+		m.logStep("replaced, and restored from the phrase")
+		m.payer.restoreFromPhrase()
+	}
+	for _, row := range order.Outputs {
+		if m.readBalance(row.Recipient) != balances[row.Recipient] {
+			credited = append(credited, row)
+		}
+	}
+	return credited, summary, err
+}
+
+// payRound fails if the ledger credits an account twice or against a cancellation, or if the wallet's counts are false.
+func (m *listModel) payRound(round *listRound, order Order) error {
+	credited, summary, err := m.runOrder(order)
+	for _, row := range credited {
+		if round.isPaid[row.Recipient] || round.isCancelled[row.Recipient] && !order.PaysCancelled {
+			m.reportViolation("%v is paid twice, or although it was cancelled", row)
+		}
+		round.isPaid[row.Recipient] = true
+	}
+	for _, row := range summary.Rows {
+		account := row.Recipient.GetIndex()
+		if !row.IsDropped && row.Status.IsFinal() {
+			round.isCancelled[account] = row.Status == client.StatusCancelled
+		}
+		if row.Status == client.StatusConfirmed && !round.isPaid[account] {
+			m.reportViolation("%v is called paid", row)
+		}
+	}
+	if count := tallyRows(summary.Rows).paidCount; summary.Status.IsFinal() && count != len(credited) {
+		m.reportViolation("%d rows are called paid now, and the ledger has credited %v", count, credited)
+	}
+	return err
 }
 
 func (m *listModel) startRound() {
-	round := &listRound{isPaid: map[uint32]bool{}}
+	round := &listRound{name: m.drawKey(), isPaid: map[uint32]bool{}, isCancelled: map[uint32]bool{}}
 	for range 5 {
 		m.editFile(round)
 	}
 	m.rounds = append(m.rounds, round)
-	order := m.buildOrder(round.rows)
-	if order.IsRepeat = !m.payOrder(round, order); order.IsRepeat {
-		m.payOrder(round, order)
-	}
-}
-
-// hasWholeHistory reports whether the payer's history has every payment of round.
-func (m *listModel) hasWholeHistory(round *listRound) bool {
-	return !slices.ContainsFunc(round.keys, func(key string) bool {
-		_, err := m.payer.Client.GetPayment(key)
-		return err != nil
-	})
-}
-
-// prepareCorrection fails if the wallet omits an unpaid row without reporting it.
-func (m *listModel) prepareCorrection(round *listRound) {
-	order := m.buildOrder(round.rows)
-	order.Corrects = round.keys[0]
-	repeat := m.payer.FindRepeat(m.buildOrder(round.rows))
-	if repeat != nil && repeat.List != nil && slices.Contains(round.keys, repeat.List.Key) && m.hasWholeHistory(round) {
-		order.Corrects = pickElement(m.randomRun, []string{order.Corrects, repeat.List.Key})
-	}
-	correction, undecided, err := m.payer.PrepareCorrection(order)
-	m.logStep("correct", order.Corrects, order.Outputs, correction.Outputs, undecided, err)
-	isRefused := err != nil && len(undecided) == 0 && !strings.Contains(err.Error(), "every row")
-	for _, row := range round.rows {
-		isReported := slices.Contains(correction.Outputs, row) || slices.Contains(undecided, row)
-		// A dismissed payment counts as paid, and only a restored wallet has one.
-		if !isRefused && !isReported && !round.isPaid[row.Recipient] && !m.isRestored {
-			m.reportViolation("the unpaid row %v is omitted", row)
-		}
-	}
-	if err == nil {
-		m.prepared = append(m.prepared, preparedOrder{round, correction})
+	if order := round.buildOrder(); GetErrorKind(m.payRound(round, order)) == KindRepeatedList {
+		order.IsRepeat = true
+		_ = m.payRound(round, order) // A refusal pays nothing.
 	}
 }
 
 // setBalance makes the payer's next list run out of money, or not.
 func (m *listModel) setBalance(expected uint64) {
-	session, output, balance := m.bank, ledger.Output{}, m.readBalance(0)
-	if output.Amount = expected - balance; balance > expected {
-		session, output = m.payer, ledger.Output{Recipient: bankAccount, Amount: balance - expected}
+	switch balance := m.readBalance(0); {
+	case balance > expected:
+		_, _, _ = m.runOrder(Order{Key: m.drawKey(), IsKeyNew: true, Outputs: []ledger.Output{{Recipient: bankAccount, Amount: balance - expected}}})
+	case balance < expected:
+		m.waitWhileInProgress(m.bank, must(m.bank.Pay(Order{Key: m.drawKey(), Outputs: []ledger.Output{{Amount: expected - balance}}})).Key)
 	}
-	if output.Amount > 0 {
-		m.waitWhileInProgress(session, must(session.Pay(Order{Key: m.drawKey(), Outputs: []ledger.Output{output}})).Key)
-	}
-}
-
-func (m *listModel) reopenPayer(records map[string][]byte) {
-	m.network.Require(m.payer.Client.Close())
-	m.config.Store, m.prepared = new(client.MemoryStore), nil
-	m.network.Require(m.config.Store.Commit(records))
-	m.payer = openSession(m.T, m.config, false)
 }
 
 func (m *listModel) runOperation() {
-	round, preparedCount := m.rounds[max(0, len(m.rounds)-1-m.random.IntN(5)/4)], len(m.prepared)
-	unpaid := slices.DeleteFunc(slices.Clone(round.rows), func(row ledger.Output) bool { return round.isPaid[row.Recipient] })
+	round := m.rounds[max(0, len(m.rounds)-1-m.random.IntN(5)/4)]
 	switch operation := m.random.IntN(23); {
 	case operation < 2:
 		m.startRound()
 	case operation < 7:
 		m.editFile(round)
-		m.prepareCorrection(round)
+		fallthrough
 	case operation < 10:
-		if retry, err := m.payer.PrepareRetry(pickElement(m.randomRun, round.keys), ""); err == nil {
-			m.prepared = append(m.prepared, preparedOrder{round, retry})
+		order := round.buildOrder()
+		order.PaysCancelled = m.random.IntN(3) == 0
+		_ = m.payRound(round, order) // A refusal pays nothing.
+	case operation < 12:
+		if retry, err := m.payer.PrepareRetry(round.name, nil); err == nil {
+			m.prepared = append(m.prepared, retry)
 		}
-	case operation < 11 && m.hasWholeHistory(round):
-		m.payOrder(round, m.buildOrder(round.rows))
-	case operation < 13 && len(unpaid) > 0:
-		order := m.buildOrder(unpaid[m.random.IntN(len(unpaid)):])
-		order.IsList, order.IsRepeat = len(order.Outputs) > 1, true
-		m.payOrder(round, order)
-	case operation < 14:
-		m.payOrder(&listRound{isPaid: map[uint32]bool{}}, Order{Key: m.drawKey(), Outputs: []ledger.Output{m.drawRow()}})
-	case operation < 17:
+	case operation < 13:
+		_, _, _ = m.runOrder(Order{Key: m.drawKey(), IsKeyNew: true, Outputs: []ledger.Output{m.drawRow()}})
+	case operation < 16:
 		m.setBalance(pickElement(m.randomRun, []uint64{0, 15, 25, 1000}))
-	case operation < 18:
-		m.logStep("restart and back up")
-		m.backup = must(m.config.Store.Load())
-		m.reopenPayer(m.backup)
-	case operation < 19 && m.backup != nil:
-		m.logStep("restore")
-		m.isRestored = true
-		m.reopenPayer(m.backup)
+	case operation < 17:
+		m.logStep("back up")
+		m.backup = must(m.payer.config.Store.Load())
+	case operation < 18 && m.backup != nil:
+		m.logStep("restore the backup")
+		m.payer.restoreBackup(m.backup)
+	case operation < 19:
+		m.logStep("restore from the phrase")
+		m.payer.restoreFromPhrase()
 	case operation == 20 && m.random.IntN(3) == 0:
-		records := must(m.config.Store.Load())
-		m.network.Require(m.payer.Client.Close())
 		m.logStep("an hour passes")
-		time.Sleep(repeatWindow)
-		m.reopenPayer(records)
-	case operation > 20 && len(unpaid) > 0:
-		order, err := m.payer.PrepareRowCorrection(pickElement(m.randomRun, round.keys), m.random.IntN(3), unpaid[0])
-		if err == nil {
-			m.prepared = append(m.prepared, preparedOrder{round, order})
-		}
+		m.payer.restartAfter(repeatWindow)
 	case len(m.prepared) > 0:
 		late := pickElement(m.randomRun, m.prepared)
-		m.payOrder(late.round, late.order)
-	}
-	if len(m.prepared) > preparedCount && m.random.IntN(4) > 0 {
-		m.payOrder(round, m.prepared[preparedCount].order)
+		_ = m.payRound(m.rounds[slices.IndexFunc(m.rounds, func(round *listRound) bool { return round.name == late.Key })], late)
 	}
 }
 
-// No sequence of lists, edits, corrections, retries, pruning and restores pays an account twice for one file.
+// No sequence of lists, edits, retries, cancellations, pruning and restores pays an account twice under one name.
 func TestRandomLists(t *testing.T) {
 	runSeeds(t, func(run *randomRun) {
-		model := &listModel{randomRun: run, config: buildPhoneConfig(run.network, 0)}
-		model.config.HistoryLimit = pickElement(run, []int{2, 3, 5, client.DefaultHistoryLimit})
-		model.payer = openSession(run.T, model.config, false)
-		model.bank = openSession(run.T, buildPhoneConfig(run.network, bankAccount), false)
-		model.setBalance(25)
+		model := newListModel(run, 2, 3, 5, client.DefaultHistoryLimit)
 		model.startRound()
 		for range run.selectOperationCount(listOperationCount) {
 			model.runOperation()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/lab/inprocess"
+	"github.com/bilvana/mixledger/internal/lab/phonenet"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
@@ -39,7 +40,7 @@ func (c fastClockClient) GetHealth() client.Health {
 }
 
 func buildSingleOrder(key string) Order {
-	return Order{Key: key, Outputs: []ledger.Output{{Recipient: 1, Amount: 10}}, HasRandomKey: true}
+	return Order{Key: key, Outputs: []ledger.Output{{Recipient: 1, Amount: 10}}, IsKeyNew: true, MayBeRerun: true}
 }
 
 func TestFastClockDoesNotDisableTheRepeatCheck(t *testing.T) {
@@ -47,7 +48,7 @@ func TestFastClockDoesNotDisableTheRepeatCheck(t *testing.T) {
 		t.Run(fmt.Sprint(offset), func(t *testing.T) {
 			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
 				payer := openSession(t, n.GetPhoneConfig(0), false)
-				payUntilFinalOrHeld(n, payer, buildSingleOrder("first"))
+				payUntilFinal(n, payer, buildSingleOrder("first"))
 				payer.Client = fastClockClient{payer.Client, offset}
 				_, err := payer.Pay(buildSingleOrder("second"))
 				requireKind(t, err, KindRepeatedPayment)
@@ -59,10 +60,10 @@ func TestFastClockDoesNotDisableTheRepeatCheck(t *testing.T) {
 func TestRepeatedCommandDoesNotConfirmItsOwnPayment(t *testing.T) {
 	inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
 		payer, chosen := openSession(t, n.GetPhoneConfig(0), false), buildSingleOrder("chosen")
-		payUntilFinalOrHeld(n, payer, buildSingleOrder("first"))
-		chosen.HasRandomKey = false
+		payUntilFinal(n, payer, buildSingleOrder("first"))
+		chosen.IsKeyNew, chosen.MayBeRerun = false, false
 		for range 2 {
-			payUntilFinalOrHeld(n, payer, chosen)
+			payUntilFinal(n, payer, chosen)
 		}
 		_, err := payer.Pay(buildSingleOrder("second"))
 		requireKind(t, err, KindRepeatedPayment)
@@ -95,81 +96,64 @@ func TestRepeatWindowStartsWhenTheWalletLearnsTheOutcome(t *testing.T) {
 	}
 }
 
-// A dismissal has no proof, and thus no network time.
-func TestRepeatWindowStartsAtTheDismissal(t *testing.T) {
-	for _, heldDuration := range []time.Duration{0, 2 * time.Hour} {
-		t.Run(fmt.Sprint(heldDuration), func(t *testing.T) {
-			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
-				config, list := n.GetPhoneConfig(0), buildListOrder("random-1", 1, 2)
-				list.MayBeRerun, list.IsRepeat = true, true
-				original := openSession(t, config, false)
-				payUntilFinalOrHeld(n, original, list)
-				requireNoError(t, original.Client.Close())
-
-				config.Store, list.Key = new(client.MemoryStore), "random-2"
-				config.WallClock = func() time.Time { return time.Now().Add(-heldDuration) }
-				backup := openSession(t, config, false)
-				payUntilFinalOrHeld(n, backup, list)
-				requireNoError(t, backup.Client.Close())
-				config.WallClock = time.Now
-				backup = openSession(t, config, true)
-				must(backup.Client.ResolveHeld(list.Key, false))
-				_, err := backup.Pay(buildSingleOrder("row"))
-				requireKind(t, err, KindRepeatedPayment)
-			})
-		})
-	}
-}
-
 // The phone's clock moves forward by an hour after the outcome, which only the network's time disproves.
 func TestRepeatWindowUsesNetworkTimeAfterAClockChange(t *testing.T) {
 	inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
 		config := n.GetPhoneConfig(0)
 		config.WallClock = func() time.Time { return time.Now().Add(-repeatWindow) }
 		payer := openSession(t, config, false)
-		payUntilFinalOrHeld(n, payer, buildSingleOrder("first"))
-		requireKind(t, payer.checkRepeat(buildSingleOrder("second")), KindRepeatedPayment)
+		payUntilFinal(n, payer, buildSingleOrder("first"))
+		_, err := payer.Pay(buildSingleOrder("second"))
+		requireKind(t, err, KindRepeatedPayment)
 		requireNoError(t, payer.Client.Close())
 
 		payer = openSession(t, config, true)
-		requireKind(t, payer.checkRepeat(buildSingleOrder("second")), KindRepeatedPayment)
+		_, err = payer.Pay(buildSingleOrder("second"))
+		requireKind(t, err, KindRepeatedPayment)
 	})
 }
 
-// The list of the command is rejected for lack of funds, and another command pays the rows.
-func TestRepeatedCommandDoesNotConfirmTheAmendmentOfItsList(t *testing.T) {
-	t.Parallel()
-	for _, method := range []string{"control", "retry", "correction", "single payment", "chosen key"} {
+// The payment of the command is rejected for lack of funds, and another command pays its row.
+func TestRerunDoesNotRepeatARowThatAnotherCommandPaid(t *testing.T) {
+	for _, method := range []string{"retry", "list", "chosen key"} {
 		t.Run(method, func(t *testing.T) {
-			inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
-				const amount = inprocess.OpeningBalance + 1
-				payer, list := openSession(t, n.GetPhoneConfig(0), false), buildListOrder("random-1", 1)
-				list.Outputs[0].Amount, list.MayBeRerun, list.IsRepeat = amount, true, true
-				if method != "control" {
-					payUntilFinalOrHeld(n, payer, list)
+			runPayer(t, func(t *testing.T, p *testPayer) {
+				command := buildSingleOrder("random-1")
+				command.Outputs[0].Amount = phonenet.OpeningBalance + 1
+				p.payOrder(command)
+				payDirectly(p.network, openSession(t, buildPhoneConfig(p.network, 2), false), "funds", ledger.Output{Amount: 1})
+				if method == "retry" {
+					p.payOrder(must(p.PrepareRetry(command.Key, nil)))
+				} else {
+					p.payOrder(Order{Key: "chosen", Outputs: command.Outputs, IsList: method == "list"})
 				}
-				for _, funder := range []uint32{2, 3} {
-					n.ConfirmPayment(n.OpenPhone(funder), "funds", 0, inprocess.OpeningBalance)
-				}
-				order := list
-				var err error
-				switch method {
-				case "retry":
-					order, err = payer.PrepareRetry(list.Key, "")
-				case "correction":
-					order.Corrects, order.IsRepeat = list.Key, false
-					order, _, err = payer.PrepareCorrection(order)
-				case "single payment":
-					order = Order{Key: "single", Outputs: list.Outputs, HasRandomKey: true}
-				case "chosen key":
-					order.Key, order.MayBeRerun = "chosen", false
-				}
-				requireNoError(t, err)
-				payUntilFinalOrHeld(n, payer, order)
-				list.Key = "random-2"
-				_, err = payer.Pay(list)
-				requireKind(t, err, KindRepeatedList)
+				command.Key = "random-2"
+				p.requireRefusal(command, KindRepeatedPayment)
+				p.expectPaid(1)
 			})
 		})
 	}
+}
+
+func TestRerunOfMoreCommandsThanTheHistoryHoldsPaysNothing(t *testing.T) {
+	runPayer(t, func(t *testing.T, p *testPayer) {
+		buildOrder := func(run string, account uint32) Order {
+			order := buildSingleOrder(fmt.Sprint(run, account))
+			order.Outputs[0].Recipient += account
+			return order
+		}
+		for account := range uint32(5) {
+			p.payOrder(buildOrder("first", account))
+		}
+		p.restartAfter(repeatWindow / 2)
+		p.payPurchases(1)
+		for account := range uint32(5) {
+			p.requireRefusal(buildOrder("second", account), KindRepeatedPayment)
+		}
+		p.restartAfter(repeatWindow)
+		p.payPurchases(1)
+		if shown, kept := len(p.Client.ListPayments()), len(p.Client.ListRetainedPayments()); shown != 2 || kept != 2 {
+			t.Errorf("after an hour the wallet shows %d payments and keeps %d, expected 2", shown, kept)
+		}
+	})
 }

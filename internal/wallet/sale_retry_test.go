@@ -6,7 +6,6 @@ import (
 
 	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/lab/inprocess"
-	"github.com/bilvana/mixledger/internal/ledger"
 )
 
 // runWithRejectedSale calls test once the ledger has rejected order for lack of funds, and the buyer has got them.
@@ -26,18 +25,11 @@ func runWithRejectedSale(t *testing.T, test func(t *testing.T, n *inprocess.Netw
 
 func TestRejectedSaleIsPaidOnlyByANewRequest(t *testing.T) {
 	runWithRejectedSale(t, func(t *testing.T, n *inprocess.Network, buyer, seller *Session, order Order) {
-		key, row := order.GetKey(), ledger.Output{Recipient: 1, Amount: 1}
-		_, retryErr := buyer.PrepareRetry(key, "")
-		_, rowErr := buyer.PrepareRowCorrection(key, 0, row)
-		_, _, fileErr := buyer.PrepareCorrection(Order{Outputs: []ledger.Output{row}, Corrects: key})
-		_, payErr := buyer.Pay(Order{Key: "amendment", Outputs: order.Outputs, IsList: true, Corrects: key, Revision: 1, RowIDs: []int{0}})
-		for name, err := range map[string]error{"retry": retryErr, "row correction": rowErr, "corrected file": fileErr, "Pay": payErr} {
-			if GetErrorKind(err) != KindNothingToRetry || !strings.Contains(FormatError(err), "new request") {
-				t.Fatalf("%s returned %v, expected the advice to ask for a new request", name, err)
-			}
-		}
-		if view := buyer.GetListView(key); len(view.IsPayable) > 0 {
-			t.Errorf("the payable rows are %v, expected none", view.IsPayable)
+		_, err := buyer.PrepareRetry(order.GetKey(), nil)
+		requireError(t, err, "new request")
+		order.IsRetry = true
+		if payment := must(buyer.Pay(order)); payment.Status != client.StatusRejected {
+			t.Fatalf("the repeated request is %s, expected rejected", payment.Status)
 		}
 
 		sale := must(seller.CreateSale(order.Outputs[0].Amount))
@@ -56,7 +48,7 @@ func TestRejectedSaleIsPaidOnlyByANewRequest(t *testing.T) {
 
 func TestRequestThatVersion3RetriedReadsAlreadyPaid(t *testing.T) {
 	runWithRejectedSale(t, func(t *testing.T, n *inprocess.Network, buyer, _ *Session, order Order) {
-		retry := must(buyer.Client.Pay(client.Order{Key: GetRetryKey(order.GetKey()), Outputs: order.convert().Outputs}))
+		retry := must(buyer.Client.Pay(client.Order{Key: "retry-" + strings.ToLower(computeCodeDigest(order.GetKey())[:16]), Outputs: order.convert().Outputs}))
 		waitForOutcome(n, buyer, retry.Key)
 		for _, payment := range []client.Payment{must(buyer.Pay(order)), must(buyer.FindPayment(order))} {
 			if summary := buyer.GetOverview().SummarizeRepeat(payment); summary.Label != noticeAlreadyPaid.label {

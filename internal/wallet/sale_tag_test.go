@@ -42,12 +42,12 @@ func TestSaleSelectsThePaymentThatNamesItWhateverTheClocksShow(t *testing.T) {
 	})
 }
 
-// Another phone carries the code of a buyer's offline copy, and the seller is shown a second. The user of a third copy
-// chooses to pay although the wallet holds the payment.
+// Another phone carries the code of a buyer's offline copy, and the seller is shown a second. A third copy pays another
+// amount directly. The ledger refuses that, unless it has forgotten the sale.
 func TestSaleListsEveryPaymentThatNamesIt(t *testing.T) {
 	runShop(t, 0, func(s *testShop) {
 		sale := must(s.seller.CreateSale(0))
-		must(s.buyer.Scan(s.signCode(2, 0, sale, "0.10")))
+		must(s.buyer.Carry(s.signCode(2, 0, sale, "0.10")))
 		time.Sleep(time.Minute)
 		s.readIncoming()
 		_, err := s.seller.Collect(sale.ID, s.signCode(2, 1, sale, "0.30"))
@@ -56,11 +56,15 @@ func TestSaleListsEveryPaymentThatNamesIt(t *testing.T) {
 		third, order := openSession(s.t, buildPhoneConfig(s.Network, 2), false), must(ParseOrder(testCurrency, sale.Request, "0.20"))
 		time.Sleep(time.Minute)
 		must(third.SendDirectly(must(third.Pay(order)).Key))
-		s.WaitUntil("the payment is held", time.Hour, func() bool { return must(third.Client.GetPayment(order.GetKey())).Status == client.StatusHeld })
-		must(third.Client.ResolveHeld(order.GetKey(), true))
-		time.Sleep(time.Minute)
-		s.readIncoming()
-		if text := s.seller.GetOverview().FormatSale(s.getSale(sale)); !strings.Contains(text, "again, with 0.20 XTS") {
+		s.WaitUntil("the outcome", time.Hour, func() bool {
+			return must(third.Client.GetPayment(order.GetKey())).Status.IsFinal() || third.Client.GetHealth().IsReplaced
+		})
+		if s.readIncoming(); len(s.seller.Client.ListIncoming()) != 1 {
+			s.t.Errorf("the seller has %+v, expected only the first payment", s.seller.Client.ListIncoming())
+		}
+		paid := []Sale{s.getSale(sale)}
+		assignArrival(paid, Arrival{NamesSale: true, IncomingPayment: client.IncomingPayment{Sender: paid[0].GetPayer(), Amount: 20}})
+		if text := s.seller.GetOverview().FormatSale(paid[0]); !strings.Contains(text, "again, with 0.20 XTS") {
 			s.t.Errorf("the sale reads %q, expected its second payment", text)
 		}
 	})

@@ -158,7 +158,7 @@ func TestSaleTakesNoSecondAmountWhileItsCodeIsOpen(t *testing.T) {
 		sale := must(s.seller.CreateSale(0))
 		must(s.seller.Collect(sale.ID, s.signCode(2, 0, sale, "0.10")))
 		second := s.signCode(2, 1, sale, "0.20")
-		for _, action := range []Action{ActionCollect, ActionCollectFurther, ActionScan} {
+		for _, action := range []Action{ActionCollect, ActionCollectFurther, ActionCarry} {
 			_, err := s.seller.executeCommand(Command{Action: action, Text: second})
 			requireKind(s.t, err, KindSaleFinished)
 		}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/lab/inprocess"
-	"github.com/bilvana/mixledger/internal/ledger"
 )
 
 func must[T any](value T, err error) T {
@@ -85,45 +84,5 @@ func TestArrivalsAreNewDirectPayments(t *testing.T) {
 		if arrivals := must(seller.GetSale(sale.ID)).Arrivals; len(arrivals) != 1 || arrivals[0].Sender.GetIndex() != 0 || arrivals[0].Index == 0 || must(seller.GetSale(sale.ID)).IsPaid {
 			t.Errorf("arrivals = %+v; expected only today's direct payment", arrivals)
 		}
-	})
-}
-
-func TestListIsPaidOnceAndItsRejectedRowsRetriedOnce(t *testing.T) {
-	inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
-		payer := openSession(t, n.GetPhoneConfig(0), false)
-		first, second := ledger.Output{Recipient: 1, Amount: 600}, ledger.Output{Recipient: 2, Amount: 600}
-
-		must(payer.Pay(Order{Key: "typo", Outputs: []ledger.Output{first, second}, Payout: "wek 2"}))
-		if summary := waitForOutcome(n, payer, "typo"); !strings.Contains(summary.Detail, `spelling of the payout name "wek 2"`) || summary.Total != "0.00 XTS" {
-			t.Errorf("a mistyped payout reads %q with the total %s", summary.Detail, summary.Total)
-		}
-		if retry := must(payer.PrepareRetry("typo", "")); retry.Payout != "wek 2" {
-			t.Errorf("the retry has the payout %q", retry.Payout)
-		}
-		retryKey := must(payer.Pay(must(payer.PrepareRetry("typo", "weak 2")))).Key
-		if _, err := payer.PrepareRetry("typo", "week 2"); err == nil || !strings.Contains(err.Error(), "retry "+retryKey+" instead") {
-			t.Errorf("a second retry under another name gave %v", err)
-		}
-		waitForOutcome(n, payer, retryKey)
-
-		for range 2 {
-			must(payer.Pay(Order{Key: "list", Outputs: []ledger.Output{first, second}}))
-		}
-		_, err := payer.Pay(Order{Key: "again", Outputs: []ledger.Output{second, first}})
-		requireKind(t, err, KindRepeatedList)
-		_, err = payer.PrepareRetry("list", "")
-		requireKind(t, err, KindNothingToRetry)
-		if summary := waitForOutcome(n, payer, "list"); summary.FormatTotal() != "6.00 XTS of 12.00 XTS" {
-			t.Errorf("the total is %s", summary.FormatTotal())
-		}
-
-		n.ConfirmPayment(n.OpenPhone(3), "funds", 0, 1000)
-		for range 2 {
-			waitForOutcome(n, payer, must(payer.Pay(must(payer.PrepareRetry("list", "")))).Key)
-		}
-		if balance := payer.Client.GetBalance().Amount; balance != 800 {
-			t.Errorf("the balance is %d, expected 800 after paying each row once", balance)
-		}
-		must(payer.Pay(Order{Key: "again", Outputs: []ledger.Output{second, first}, IsRepeat: true}))
 	})
 }

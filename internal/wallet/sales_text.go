@@ -33,9 +33,9 @@ func (s Snapshot) DescribeSale(sale Sale) Notice {
 		return s.buildNotice(paid, s.translate("sale.paid"))
 	case carried.Status.IsFinal():
 		kind := noticeKind{"Not paid", "status.not_paid", ToneUnpaid}
-		return s.buildNotice(kind, s.translate("sale.not_paid"), s.describeReason(carried.Reason))
-	case s.Health.HasStorageFailure:
-		return s.buildNotice(noticeUnconfirmed, s.translate("hint.storage_failed"), keepGoods)
+		return s.buildNotice(kind, s.translate("sale.not_paid"), s.describeCodeReason(carried.Reason))
+	case s.DescribeStop() != "":
+		return s.buildNotice(noticeUnconfirmed, s.DescribeStop(), keepGoods)
 	case !s.Health.Ready:
 		kind := noticeKind{"Waiting", "status.no_signal", ToneWarning}
 		return s.buildNotice(kind, s.translate("sale.no_signal"), keepGoods)
@@ -49,8 +49,8 @@ func (s Snapshot) DescribeSale(sale Sale) Notice {
 // code may be an old one.
 func (s Snapshot) DescribeCarried(carried client.Carried) Notice {
 	switch {
-	case s.Health.HasStorageFailure && !carried.Status.IsFinal():
-		return s.buildNotice(noticeUnconfirmed, s.translate("hint.storage_failed"))
+	case s.DescribeStop() != "" && !carried.Status.IsFinal():
+		return s.buildNotice(noticeUnconfirmed, s.DescribeStop())
 	case carried.Status == client.StatusUnconfirmed:
 		return s.buildNotice(noticeUnconfirmed, s.translate("carried.open"))
 	case !carried.Status.IsFinal():
@@ -69,7 +69,15 @@ func (s Snapshot) DescribeCarried(carried client.Carried) Notice {
 	case carried.Status == client.StatusConfirmed || carried.AlreadyPaid:
 		return s.describeSpentCode(carried)
 	}
-	return s.buildNotice(noticeKind{"Rejected", "status.no_money", ToneUnpaid}, s.describeReason(carried.Reason))
+	return s.buildNotice(noticeKind{"Rejected", "status.no_money", ToneUnpaid}, s.describeCodeReason(carried.Reason))
+}
+
+// describeCodeReason is describeReason for the phone that carried a code.
+func (s Snapshot) describeCodeReason(reason client.Reason) string {
+	if reason == client.ReasonOrderConflict {
+		return s.translate("detail.reason", s.translate("carried.order_conflict"))
+	}
+	return s.describeReason(reason)
 }
 
 // describeSpentCode tells a code that has paid from one whose order another transaction had paid.

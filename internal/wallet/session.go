@@ -21,16 +21,12 @@ const stateRecord = "wallet/state"
 type Client interface {
 	Pay(order client.Order) (client.Payment, error)
 	Cancel(key string) (client.Payment, error)
-	ResolveHeld(key string, payAgain bool) (client.Payment, error)
-	PayAllHeld(key string) (client.Payment, error)
+	Retry(order client.Order) (client.Payment, error)
+	ConfirmNewKeys() error
+	TakeOver() error
 	GetPayment(key string) (client.Payment, error)
 	ListPayments() []client.Payment
 	ListRetainedPayments() []client.Payment
-	SetListLink(key string, link client.ListLink) error
-	ListOtherPayments() []client.OtherPayment
-	HasOtherPayment(output client.Output) bool
-	FindMatchingList(outputs []client.Output) (client.ListMatch, bool)
-	CountPrunedRecipients(order client.Order) (rowCount int, createdAt time.Time)
 	ExportReceipts(key string) ([][]byte, error)
 	RequestIncoming() error
 	GetBalance() client.Balance
@@ -40,6 +36,7 @@ type Client interface {
 	SignCode(order client.Order, saleID string) (client.Payment, error)
 	SignBalanceCode() (string, error)
 	SignCancelCode(key string) (string, error)
+	SignTakeoverCode() (string, error)
 	SignHistoryCode() (string, error)
 	SendDirectly(key string) (client.Payment, error)
 	AcceptReceiptCode(code string) (client.Payment, error)
@@ -74,7 +71,7 @@ type Session struct {
 	// loadedSales holds the sales of earlier sessions.
 	loadedSales []saleRecord
 
-	// orderMutex makes the check for a repeated list and its payment one step, and likewise a sale and its one code.
+	// orderMutex makes the checks of an order and its payment one step, and likewise a sale and its one code.
 	orderMutex sync.Mutex
 
 	mutex sync.Mutex
@@ -195,15 +192,12 @@ type Snapshot struct {
 	HasCodeQueue bool `json:"code_queue,omitempty"`
 	// MayHaveUnfundedPayouts is set if a payout's rows may have debited this account.
 	MayHaveUnfundedPayouts bool `json:"unfunded_payouts,omitempty"`
-	// OtherPayments were made by other phones or copies of this wallet.
-	OtherPayments []client.OtherPayment `json:"other_payments,omitempty"`
 }
 
 // GetSnapshot returns the wallet's current state.
 func (s *Session) GetSnapshot() Snapshot {
 	snapshot := s.GetOverview()
 	snapshot.Payments, snapshot.Incoming, snapshot.Sales = s.Client.ListPayments(), s.Client.ListIncoming(), s.ListSales()
-	snapshot.OtherPayments = s.Client.ListOtherPayments()
 	return snapshot
 }
 

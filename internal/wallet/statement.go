@@ -7,7 +7,7 @@ import (
 )
 
 // computeUnlisted returns the part of the balance that the snapshot's lists do not account for: entries that have left
-// the history or are not read yet, and the lists of other copies.
+// the history or are not read yet, and the payments of an earlier phone.
 func (s Snapshot) computeUnlisted() int64 {
 	unlisted := int64(s.Balance.Amount)
 	for _, incoming := range s.Incoming {
@@ -22,11 +22,6 @@ func (s Snapshot) computeUnlisted() int64 {
 			unlisted += int64(tallyRows(payment.Rows).paidTotal)
 		}
 	}
-	for _, other := range s.OtherPayments {
-		if other.Row != nil && !other.IsPayout {
-			unlisted += int64(tallyRows([]client.Row{*other.Row}).paidTotal)
-		}
-	}
 	return unlisted
 }
 
@@ -34,8 +29,7 @@ func (s Snapshot) computeUnlisted() int64 {
 // if they do, or if it is unknown whether a listed payout has debited the account.
 func (s Snapshot) FormatUnlisted() string {
 	isPayout := func(payment client.Payment) bool { return len(payment.PayoutID) > 0 }
-	hasPayout := slices.ContainsFunc(s.Payments, isPayout) ||
-		slices.ContainsFunc(s.OtherPayments, func(other client.OtherPayment) bool { return other.IsPayout })
+	hasPayout := slices.ContainsFunc(s.Payments, isPayout)
 	switch unlisted := s.computeUnlisted(); {
 	case !s.Balance.Known || unlisted == 0 || s.MayHaveUnfundedPayouts && hasPayout:
 		return ""

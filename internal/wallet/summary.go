@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -38,6 +39,7 @@ var (
 	noticeAlreadyPaid = noticeKind{"Already paid", "status.already_paid", ToneWarning}
 	noticeMoved       = noticeKind{"Carried", "status.moved", ToneWarning}
 	noticeOtherAmount = noticeKind{"Mismatched", "status.other_amount", ToneWarning}
+	noticeForgotten   = noticeKind{"Not sent", "status.may_be_paid", ToneWarning}
 	noticeUnconfirmed = noticeKind{"Unconfirmed", "status.no_answer", ToneWarning}
 
 	// statusNotices has the detail "detail." followed by the status.
@@ -70,13 +72,13 @@ type Summary struct {
 	Notice
 	Recipients string // one account number, or the row count
 	// Total is what moved if the outcome is proven, and otherwise what was asked for.
-	Total       string
-	Requested   string // what was asked for, if it is not Total
-	PayoutName  string
-	UnpaidCount int  // rows that can be retried
-	IsSettled   bool // every recipient has the money, from this payment or an earlier one
-	NeedsPayout bool // a payout's name may be what the rejected rows lack
-	ShowsCode   bool // the payment waits for another phone to carry its code
+	Total        string
+	Requested    string // what was asked for, if it is not Total
+	PayoutName   string
+	EarlierCount int  // rows that an earlier attempt or another payer has paid
+	IsSettled    bool // every recipient has the money, from this payment or an earlier one
+	NeedsPayout  bool // a payout's name may be what the rejected rows lack
+	ShowsCode    bool // the payment waits for another phone to carry its code
 }
 
 // FormatTotal returns Total, and what was asked for if that differs, for a terminal.
@@ -87,36 +89,29 @@ func (s Summary) FormatTotal() string {
 	return s.Total
 }
 
-// IsHeldList reports whether the payment is held, and client.ResolveHeld pays only the accounts that no other copy has paid.
-func (s Summary) IsHeldList() bool { return s.hasHeldListRows() && len(s.PayoutID) == 0 }
-
-// IsHeldPayoutList reports whether the payment is a held list under a payout, which may need client.PayAllHeld.
-func (s Summary) IsHeldPayoutList() bool { return s.hasHeldListRows() && len(s.PayoutID) > 0 }
-
-func (s Summary) hasHeldListRows() bool {
-	return s.Status == client.StatusHeld && (len(s.Rows) > 1 || s.List != nil)
-}
-
-// rowTally counts the outcomes of a payment's rows.
+// rowTally counts the outcomes of a payment's rows. A dropped row counts only with the money that it has moved.
 type rowTally struct {
-	total, paidTotal                         uint64
-	paidCount, alreadyPaidCount, unpaidCount int
-	reasons                                  []client.Reason // distinct
+	// paidTotal has moved under the payment's ID, and newTotal in its latest attempt.
+	total, paidTotal, newTotal            uint64
+	rowCount, paidCount, alreadyPaidCount int
+	reasons                               []client.Reason // distinct
 }
 
 func tallyRows(rows []client.Row) (tally rowTally) {
 	for _, row := range rows {
-		tally.total += row.Amount
+		if row.Status == client.StatusConfirmed && row.Reason != client.ReasonAlreadyPaidInPayout {
+			tally.paidTotal += row.Amount
+		}
+		if row.IsDropped {
+			continue
+		}
+		tally.rowCount, tally.total = tally.rowCount+1, tally.total+row.Amount
 		switch {
 		case IsAlreadyPaid(row):
 			tally.alreadyPaidCount++
 		case row.Status == client.StatusConfirmed:
-			tally.paidCount++
-			tally.paidTotal += row.Amount
-		case IsUnpaid(row):
-			tally.unpaidCount++
-		}
-		if row.Reason != "" && !IsAlreadyPaid(row) && !slices.Contains(tally.reasons, row.Reason) {
+			tally.paidCount, tally.newTotal = tally.paidCount+1, tally.newTotal+row.Amount
+		case row.Reason != "" && !slices.Contains(tally.reasons, row.Reason):
 			tally.reasons = append(tally.reasons, row.Reason)
 		}
 	}
@@ -127,14 +122,14 @@ func tallyRows(rows []client.Row) (tally rowTally) {
 func (s Snapshot) Summarize(payment client.Payment) Summary {
 	tally := tallyRows(payment.Rows)
 	summary := Summary{
-		Payment: payment, Recipients: s.translate("accounts", len(payment.Rows)), PayoutName: s.GetPayoutName(payment),
-		Total: s.FormatAmount(tally.total), UnpaidCount: tally.unpaidCount,
-		IsSettled: tally.paidCount+tally.alreadyPaidCount == len(payment.Rows),
+		Payment: payment, Recipients: s.translate("accounts", tally.rowCount), PayoutName: s.GetPayoutName(payment),
+		Total: s.FormatAmount(tally.total), EarlierCount: tally.alreadyPaidCount,
+		IsSettled: tally.paidCount+tally.alreadyPaidCount == tally.rowCount,
 		ShowsCode: payment.Code != "" && !payment.Status.IsFinal() && !isInProgress(payment) &&
 			payment.Status != client.StatusHeld,
 	}
-	if len(payment.Rows) == 1 {
-		summary.Recipients = payment.Rows[0].Recipient.String()
+	if tally.rowCount == 1 {
+		summary.Recipients = slices.DeleteFunc(slices.Clone(payment.Rows), isDropped)[0].Recipient.String()
 	}
 	if !payment.Status.IsFinal() {
 		summary.Notice = s.describeOpenPayment(summary, tally)
@@ -144,37 +139,37 @@ func (s Snapshot) Summarize(payment client.Payment) Summary {
 	if tally.paidTotal != tally.total && !slices.ContainsFunc(payment.Rows, isDismissed) {
 		summary.Total, summary.Requested = s.FormatAmount(tally.paidTotal), summary.Total
 	}
-	isOwnList := len(payment.PayoutID) == 0 && len(payment.Rows) > 1
-	lacksFunds := tally.paidCount == 0 && slices.Contains(tally.reasons, client.ReasonInsufficientFunds)
+	isOwnList := len(payment.PayoutID) == 0 && tally.rowCount > 1
+	lacksFunds := tally.paidTotal == 0 && slices.Contains(tally.reasons, client.ReasonInsufficientFunds)
 	summary.NeedsPayout = isOwnList && lacksFunds || slices.Contains(tally.reasons, client.ReasonNeedsPayout)
 	summary.Notice = s.describeFinalPayment(summary, tally)
-	if tally.alreadyPaidCount == len(payment.Rows) {
+	if tally.alreadyPaidCount == tally.rowCount {
 		summary.PaidAt = getOutcomeTime(payment)
 	}
 	return summary
 }
 
-// SummarizeRepeat is Summarize for a payment that the user has tried to make again. It never shows a fresh "Paid".
+// SummarizeRepeat is Summarize for a payment that the user has entered again without a new attempt. Each paid row was
+// paid earlier.
 func (s Snapshot) SummarizeRepeat(payment client.Payment) Summary {
-	summary := s.Summarize(payment)
-	if summary.IsSettled {
-		summary.Notice = s.buildAlreadyPaidNotice(getOutcomeTime(payment), "detail.already_paid")
+	payment.Rows = slices.Clone(payment.Rows)
+	for index, row := range payment.Rows {
+		if row.Status == client.StatusConfirmed && payment.Status.IsFinal() {
+			payment.Rows[index].Reason = cmp.Or(row.Reason, client.ReasonAlreadyPaid)
+		}
 	}
-	return summary
+	return s.Summarize(payment)
 }
 
 func (s Snapshot) describeOpenPayment(summary Summary, tally rowTally) Notice {
 	kind, detail := statusNotices[summary.Status], s.translate("detail."+string(summary.Status))
 	switch {
-	case summary.IsHeldList():
-		heldRows := slices.DeleteFunc(slices.Clone(summary.Rows), func(row client.Row) bool { return row.Status != client.StatusHeld })
-		return s.buildNotice(kind, s.translate("detail.held_list", len(heldRows), len(summary.Rows)))
 	case summary.Status == client.StatusHeld:
 		return s.buildNotice(kind, detail)
 	case summary.ShowsCode:
 		return s.buildNotice(noticeKind{"Signed", "status.needs_receipt", ToneWaiting}, s.translate("detail.signed"))
-	case s.Health.HasStorageFailure:
-		return s.buildNotice(noticeUnconfirmed, s.translate("hint.storage_failed"))
+	case s.DescribeStop() != "":
+		return s.buildNotice(noticeUnconfirmed, s.translate("detail.stopped"), s.DescribeStop())
 	case summary.CancelRequested:
 		kind, detail = noticeKind{"Cancelling", "status.cancelling", ToneWarning}, s.translate("detail.cancelling")
 		if !summary.LeavesAt.IsZero() && s.Health.Ready {
@@ -193,10 +188,8 @@ func (s Snapshot) describeOpenPayment(summary Summary, tally rowTally) Notice {
 		detail = s.translate("detail.queued_offline")
 	case summary.Status == client.StatusQueued && !s.Balance.Known && s.Balance.QueryPending:
 		return s.buildNotice(kind, s.translate("detail.reading_account"))
-	case s.Health.UnreadCount > 0 && summary.Rows[0].TransactionID == "":
-		detail = s.translate("detail.reading_history", s.Health.UnreadCount)
 	case tally.paidCount > 0:
-		detail = joinSentences(s.translate("detail.progress", tally.paidCount, len(summary.Rows)), detail)
+		detail = joinSentences(s.translate("detail.progress", tally.paidCount+tally.alreadyPaidCount, tally.rowCount), detail)
 	}
 	return s.buildNotice(kind, detail, s.DescribeEstimate())
 }
@@ -205,9 +198,11 @@ func (s Snapshot) describeFinalPayment(summary Summary, tally rowTally) Notice {
 	kind, sentences := statusNotices[summary.Status], []string{s.translate("detail." + string(summary.Status))}
 	addSentence := func(key string, arguments ...any) { sentences = append(sentences, s.translate(key, arguments...)) }
 	switch {
-	case tally.paidCount < len(summary.Rows) && tally.paidCount+tally.alreadyPaidCount > 0:
+	case tally.rowCount == 1 && tally.alreadyPaidCount == 1 && !summary.IsList:
+		kind, sentences = noticeAlreadyPaid, []string{s.translate("detail.already_paid")}
+	case tally.paidCount < tally.rowCount && tally.paidCount+tally.alreadyPaidCount > 0:
 		sentences = nil
-		addSentence("detail.rows_paid", tally.paidCount, len(summary.Rows), s.FormatAmount(tally.paidTotal))
+		addSentence("detail.rows_paid", tally.paidCount, tally.rowCount, s.FormatAmount(tally.newTotal))
 		if tally.alreadyPaidCount > 0 {
 			addSentence("detail.rows_already_paid", tally.alreadyPaidCount)
 		}
@@ -217,13 +212,15 @@ func (s Snapshot) describeFinalPayment(summary Summary, tally rowTally) Notice {
 		} else if tally.paidCount == 0 {
 			kind = noticeAlreadyPaid
 		}
-	case len(tally.reasons) == 1:
-		sentences = append(sentences, s.describeReason(tally.reasons[0]))
-	case len(tally.reasons) > 1:
-		addSentence("detail.see_rows")
+	case slices.ContainsFunc(tally.reasons, isMismatch):
+		kind, sentences = noticeOtherAmount, []string{s.translate("detail.mismatched")}
+	case slices.Contains(tally.reasons, client.ReasonKeyMayBeForgotten):
+		kind, sentences = noticeForgotten, nil
 	}
-	if kind.tone == ToneUnpaid && slices.Contains(tally.reasons, client.ReasonPaidOtherAmount) {
-		kind = noticeOtherAmount
+	if tally.paidCount+tally.alreadyPaidCount == 0 && len(tally.reasons) == 1 {
+		sentences = append(sentences, s.describeReason(tally.reasons[0]))
+	} else if tally.paidCount+tally.alreadyPaidCount == 0 && len(tally.reasons) > 1 {
+		addSentence("detail.see_rows")
 	}
 	if slices.Contains(tally.reasons, client.ReasonUnknownPayout) {
 		addSentence("detail.check_payout_name", summary.PayoutName)
@@ -259,7 +256,7 @@ func (s Snapshot) formatReason(reason client.Reason) string {
 	return s.translate("reason." + string(reason))
 }
 
-// IsAlreadyPaid reports whether the ledger skipped row because its payout or another copy of the wallet had paid it.
+// IsAlreadyPaid reports whether the ledger skipped row because its payout or its ID had paid it.
 // Such a row is never shown as rejected, since the user would then pay it in cash.
 func IsAlreadyPaid(row client.Row) bool {
 	return row.Reason == client.ReasonAlreadyPaidInPayout || row.Reason == client.ReasonAlreadyPaid
@@ -267,13 +264,19 @@ func IsAlreadyPaid(row client.Row) bool {
 
 // DescribeRow returns the status of one row. Its Detail is the reason for a rejection.
 func (s Snapshot) DescribeRow(row client.Row) Notice {
-	if IsAlreadyPaid(row) {
-		return s.buildNotice(noticeAlreadyPaid)
+	kind, detail := statusNotices[row.Status], s.formatReason(row.Reason)
+	switch {
+	case IsAlreadyPaid(row):
+		kind, detail = noticeAlreadyPaid, ""
+	case isMismatch(row.Reason):
+		kind = noticeOtherAmount
+	case row.Reason == client.ReasonKeyMayBeForgotten:
+		kind = noticeForgotten
 	}
-	if row.Reason == client.ReasonPaidOtherAmount {
-		return s.buildNotice(noticeOtherAmount, s.formatReason(row.Reason))
+	if row.IsDropped {
+		detail = s.translate("detail.dropped")
 	}
-	return s.buildNotice(statusNotices[row.Status], s.formatReason(row.Reason))
+	return s.buildNotice(kind, detail)
 }
 
 // DescribeReceiptRow is DescribeRow for a receipt of sender. Only the sender reads "Paid": to anyone else the receipt

@@ -63,17 +63,6 @@ func (s Snapshot) FormatActivity() string {
 	for _, payment := range s.Payments {
 		text.WriteString(FormatPayment(s.Summarize(payment)))
 	}
-	for _, other := range s.OtherPayments {
-		origin := "From another copy of this wallet"
-		if other.IsPayout {
-			origin += ", under a payout"
-		}
-		if other.Row == nil {
-			fmt.Fprintf(&text, "%s: transaction %s\n", origin, other.TransactionID)
-		} else {
-			fmt.Fprintf(&text, "%s: %s", origin, s.FormatRows([]client.Row{*other.Row}))
-		}
-	}
 	text.WriteString(s.FormatIncoming())
 	if unlisted := s.FormatUnlisted(); unlisted != "" {
 		fmt.Fprintf(&text, "Not listed: %s, earlier or not checked yet\n", unlisted)

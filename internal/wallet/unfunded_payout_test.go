@@ -30,11 +30,3 @@ func TestWalletClaimsThePayoutsMoneyOnlyIfEveryPayoutIsFunded(t *testing.T) {
 		}
 	}
 }
-
-func TestPayoutRowOfAnotherCopyIsNotDebitedFromTheBalance(t *testing.T) {
-	row := client.Row{Output: client.Output{Amount: 750}, Status: client.StatusConfirmed}
-	snapshot := Snapshot{Balance: client.Balance{Known: true}, OtherPayments: []client.OtherPayment{{Row: &row, IsPayout: true}}}
-	if unlisted := snapshot.FormatUnlisted(); unlisted != "" {
-		t.Errorf("the unlisted amount is %q, expected none", unlisted)
-	}
-}

@@ -103,7 +103,7 @@ func TestOnlyProofIsWordedAsFinal(t *testing.T) {
 
 func TestAlreadyPaidRowsAreNotCalledRejected(t *testing.T) {
 	row := client.Row{Status: client.StatusRejected, Reason: client.ReasonAlreadyPaidInPayout}
-	summary := Snapshot{}.Summarize(client.Payment{Status: client.StatusRejected, Rows: []client.Row{row}})
+	summary := Snapshot{}.Summarize(client.Payment{Status: client.StatusRejected, IsList: true, Rows: []client.Row{row}})
 	if summary.Label != "Already paid" || !summary.IsSettled || (Snapshot{}).DescribeRow(row).Label != "Already paid" || !strings.Contains(summary.Detail, "do not pay those again") {
 		t.Errorf("summary = %+v", summary)
 	}
@@ -123,7 +123,7 @@ func TestPartlyPaidListIsNotCalledConfirmed(t *testing.T) {
 	summary := Snapshot{Currency: testCurrency}.Summarize(client.Payment{Status: client.StatusConfirmed, Rows: []client.Row{
 		{Output: client.Output{Amount: 100}, Status: client.StatusConfirmed}, {Output: client.Output{Amount: 50}, Status: client.StatusRejected},
 	}})
-	if summary.Label != "Partly paid" || summary.FormatTotal() != "1.00 XTS of 1.50 XTS" || !strings.HasPrefix(summary.Detail, "1 of 2 rows paid (1.00 XTS)") {
+	if summary.Label != "Partly paid" || summary.FormatTotal() != "1.00 XTS of 1.50 XTS" || !strings.HasPrefix(summary.Detail, "1 of 2 rows paid now (1.00 XTS)") {
 		t.Errorf("summary = %q, %q", summary.Label, summary.Detail)
 	}
 }

@@ -25,7 +25,6 @@ func (p *phone) tapTwiceAtEachHeight(selector string, openPage, check func()) {
 	}
 }
 
-// This test uses only addresses, fields and commands that version 0.1.0 has too.
 func TestEndToEndDoubleTapDoesWhatOneTapDoes(t *testing.T) {
 	t.Parallel()
 	m := startNetwork(t, 3, 5, getFastParameters())
@@ -53,6 +52,7 @@ func TestEndToEndDoubleTapDoesWhatOneTapDoes(t *testing.T) {
 		p.submitSteps(chromedp.Navigate(url + "list"))
 		first, second := ledger.FormatAccount(2*listCount), ledger.FormatAccount(2*listCount+1)
 		p.chooseFile(m.writeFile("list.csv", fmt.Sprintf("account,amount\n%s,1\n%s,1\n", first, second)))
+		p.typeText("name", fmt.Sprint("list-", listCount))
 		p.tapOnce("main form button")
 		p.findCentre("#confirm")
 	}

@@ -12,8 +12,8 @@ import (
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
-// uploadList opens the review of a file that pays 1 to each account.
-func (p *phone) uploadList(m *machine, url string, accounts ...uint32) {
+// uploadList opens the review of a file that pays 1 to each account. An empty name leaves that of the file.
+func (p *phone) uploadList(m *machine, url, name string, accounts ...uint32) {
 	p.t.Helper()
 	var file strings.Builder
 	file.WriteString("account,amount\n")
@@ -22,8 +22,8 @@ func (p *phone) uploadList(m *machine, url string, accounts ...uint32) {
 	}
 	p.submitSteps(chromedp.Navigate(url + "list"))
 	p.chooseFile(m.writeFile("list.csv", file.String()))
-	p.tapOnce("main form button")
-	p.findCentre("#confirm")
+	p.typeText("name", name)
+	p.tapOnce("#next")
 }
 
 func TestEndToEndPageCorrectsEachRowOnce(t *testing.T) {
@@ -32,38 +32,39 @@ func TestEndToEndPageCorrectsEachRowOnce(t *testing.T) {
 	m.createFundedWallet("payer", 0)
 	process, url := m.startWallet("payer --offline")
 	p := startPhone(t, url)
-	p.uploadList(m, url, 4, 1, 2)
+	p.uploadList(m, url, "", 4, 1, 2)
 	p.tapTwice("#confirm")
 	p.tapOnce("#ask-cancel")
 	p.tapOnce("#cancel")
 	p.waitForText("list-cancelling", "Cancelling")
-	listURL := p.waitForValue("location.href")
 	m.killCommand(process)
-	m.startWallet("payer")
-	p.submitSteps(chromedp.Navigate(listURL))
+	_, url = m.startWallet("payer")
+	p.submitSteps(chromedp.Navigate(url + "payment?key=list"))
 	p.waitForText("list-cancelled", "Try the unpaid rows again (3)")
 
 	p.tapTwice(".correct")
 	p.typeText("recipient", ledger.FormatAccount(3))
 	p.tapTwice("#next")
-	p.tapTwice("#confirm")
-	p.waitForText("row-paid", "Paid, and verified by proof")
-	p.submitSteps(chromedp.Navigate(listURL))
-	p.waitForText("row-replaced", "See the later payment for this row", "Try the unpaid rows again (2)")
-	p.tapTwice("#retry")
-	p.tapTwice("#confirm")
-	p.waitForText("rest-paid", "Paid, and verified by proof", "2.00 XTS")
-
-	p.uploadList(m, url, 1, 2, 900)
+	p.waitForText("row-review", "Cancelled earlier: 2", "3.00 XTS")
 	p.tapOnce(".check")
 	p.tapTwice("#confirm")
-	p.waitForText("second-week", "Partly paid")
-	p.uploadList(m, url, 1, 2, 3)
-	p.waitForText("second-week-fixed", "You have already paid 2 of these 3 accounts")
-	p.tapTwice("#correct")
-	p.waitForText("second-week-missing", "To account "+ledger.FormatAccount(3))
+	p.waitForText("rows-paid", "Paid, and verified by proof", "3.00 XTS", "no longer in the list")
+
+	p.uploadList(m, url, "", 1, 2, 900)
+	p.waitForText("name-in-use", "You have a list named list already", "Rows to pay now: 1")
+	p.tapTwice("#rename")
+	p.typeText("name", "week-2")
+	p.waitForText("list-form", "Name of this list")
+	p.tapTwice("#next")
 	p.tapTwice("#confirm")
-	p.waitForText("second-week-paid", "Paid, and verified by proof", "1.00 XTS")
+	p.waitForText("latest-list", "This is a new list", "has 2 of these accounts")
+	p.tapOnce("#new-list")
+	p.tapTwice("#confirm")
+	p.waitForText("second-week", "Partly paid")
+	p.uploadList(m, url, "week-2", 1, 2, 3)
+	p.waitForText("second-week-fixed", "Rows to pay now: 1", "To account "+ledger.FormatAccount(3))
+	p.tapTwice("#confirm")
+	p.waitForText("second-week-paid", "1 of 3 rows paid now (1.00 XTS)", "2 paid earlier")
 	requireText(t, m.runCommand("wallet balance --wallet payer"), "994.00 XTS")
 }
 

@@ -26,7 +26,7 @@ func TestConcurrentConfirmationsOfEqualPaymentsPayOnce(t *testing.T) {
 	page.session.Client = yieldingClient{page.session.Client}
 	var confirmations sync.WaitGroup
 	for _, key := range []string{"a", "b", "c", "d"} {
-		order := wallet.Order{Key: key, Outputs: []ledger.Output{{Recipient: 1, Amount: 5}}}
+		order := wallet.Order{Key: key, IsKeyNew: true, Outputs: []ledger.Output{{Recipient: 1, Amount: 5}}}
 		request := page.buildPost("confirm", url.Values{"draft": {page.drafts.add(draft{Order: order})}}, nil)
 		confirmations.Go(func() { page.serveRequest(request) })
 	}

@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/bilvana/mixledger/client"
+	"github.com/bilvana/mixledger/internal/office/payout"
 	"github.com/bilvana/mixledger/internal/wallet"
 )
 
@@ -29,6 +30,8 @@ type draft struct {
 
 	File                upload
 	Worksheets, Columns []string // to choose from
+	Ambiguities         []payout.Ambiguity
+	NeedsTotal          bool
 
 	Code    string
 	Receipt *client.Receipt

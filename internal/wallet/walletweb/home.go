@@ -28,7 +28,6 @@ type historyView struct {
 	Debits   []client.IncomingPayment // by the office
 	Unlisted string                   // what makes complete lists add up to the balance
 	Sales    []saleRow
-	Others   []client.OtherPayment
 }
 
 type saleRow struct {
@@ -57,7 +56,6 @@ func appendLimited[T any](values []T, value T, limit int, hiddenCount *int) []T 
 func (s *Server) buildHistory(snapshot wallet.Snapshot, limit int) historyView {
 	view := historyView{
 		unacceptedView: unacceptedView{Unaccepted: wallet.ListUnacceptedPayments(snapshot.Sales)},
-		Others:         snapshot.OtherPayments[:min(len(snapshot.OtherPayments), limit)],
 	}
 	if limit > homeRowCount {
 		view.Unlisted = snapshot.FormatUnlisted()
@@ -129,6 +127,16 @@ func (s *Server) requestRefresh(writer http.ResponseWriter, _ *http.Request) {
 
 func (s *Server) signBalanceCode(writer http.ResponseWriter, _ *http.Request) {
 	code, err := s.session.SignQueryCode()
+	s.redirectToDraft(writer, "balance-code", draft{Code: code}, err)
+}
+
+// takeOver makes a restored wallet the active one now, with its own signal or by a code.
+func (s *Server) takeOver(writer http.ResponseWriter, _ *http.Request) {
+	if s.session.Client.GetHealth().Ready {
+		s.redirectOrFail(writer, s.session.Client.TakeOver(), "")
+		return
+	}
+	code, err := s.session.Client.SignTakeoverCode()
 	s.redirectToDraft(writer, "balance-code", draft{Code: code}, err)
 }
 

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -18,7 +19,10 @@ import (
 	"github.com/bilvana/mixledger/internal/wallet"
 )
 
-var errExpiredDraft = newPageError("error.expired_draft")
+var (
+	errExpiredDraft = newPageError("error.expired_draft")
+	errListChanged  = newPageError("error.list_changed")
+)
 
 // selectKey returns the key that was drawn with the empty form, so that a form that is sent twice pays once.
 func selectKey(request *http.Request) string { return cmp.Or(request.FormValue("key"), rand.Text()) }
@@ -26,7 +30,7 @@ func selectKey(request *http.Request) string { return cmp.Or(request.FormValue("
 // resolveKey gives order another key if its form was also sent with other contents, and those were confirmed first.
 func (s *Server) resolveKey(order wallet.Order) wallet.Order {
 	existing, err := s.session.Client.GetPayment(order.Key)
-	if err == nil && order.Corrects == "" && !order.Matches(existing) {
+	if err == nil && order.IsKeyNew && !order.Matches(existing) {
 		digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %v", order.Key, order.Payout, order.Outputs))
 		order.Key = hex.EncodeToString(digest[:12])
 	}
@@ -45,20 +49,29 @@ func (s *Server) redirectToReview(writer http.ResponseWriter, formName string, s
 func (s *Server) submitPayment(writer http.ResponseWriter, request *http.Request) {
 	recipient := request.FormValue("recipient")
 	order, err := wallet.ParseOrder(s.session.Currency, recipient, request.FormValue("amount"))
-	order.Key, order.IsCarried = selectKey(request), wallet.HasRequest(recipient)
+	order.Key, order.IsKeyNew, order.IsCarried = selectKey(request), true, wallet.HasRequest(recipient)
 	if err == nil && request.Form.Has("row") {
 		order, err = s.prepareRowCorrection(request, order)
 	}
 	s.redirectToReview(writer, "pay", draft{Form: request.Form, Order: order}, err)
 }
 
-// prepareRowCorrection returns the order that pays the row of typed in place of the one that the form names.
+// prepareRowCorrection returns the retry in which the row of typed replaces the one that the form names.
 func (s *Server) prepareRowCorrection(request *http.Request, typed wallet.Order) (wallet.Order, error) {
 	index, err := strconv.Atoi(request.FormValue("row"))
 	if err != nil {
 		return wallet.Order{}, errExpiredDraft
 	}
-	return s.session.PrepareRowCorrection(request.FormValue("payment"), index, typed.Outputs[0])
+	return s.prepareRetry(request, "payment", map[int]ledger.Output{index: typed.Outputs[0]})
+}
+
+// prepareRetry is Session.PrepareRetry for the payment that keyField names, if that is still as the form's page showed it.
+func (s *Server) prepareRetry(request *http.Request, keyField string, replacements map[int]ledger.Output) (wallet.Order, error) {
+	order, err := s.session.PrepareRetry(request.FormValue(keyField), replacements)
+	if err == nil && order.Revision != request.FormValue("revision") {
+		err = errListChanged
+	}
+	return order, err
 }
 
 func (s *Server) submitList(writer http.ResponseWriter, request *http.Request) {
@@ -68,7 +81,7 @@ func (s *Server) submitList(writer http.ResponseWriter, request *http.Request) {
 		stored.File, stored.Worksheets, stored.Columns = previous.File, previous.Worksheets, previous.Columns
 	} else if file.data != nil {
 		// These were chosen for another file.
-		for _, name := range []string{"sheet", "account_column", "amount_column"} {
+		for _, name := range []string{"sheet", "account_column", "amount_column", "ignore"} {
 			stored.Form.Del(name)
 		}
 	}
@@ -82,14 +95,31 @@ func (s *Server) submitList(writer http.ResponseWriter, request *http.Request) {
 		stored.Columns = choice.Columns
 	}
 	if list != nil {
-		stored.Source, stored.Notes = list.Source.String(), list.Notices
+		stored.Source, stored.Notes, stored.Ambiguities = list.Source.String(), list.Notices, list.Ambiguities
+		stored.NeedsTotal = list.NeedsTotal()
 		if len(list.Uninterpreted) > 0 {
 			stored.Notes = append(stored.Notes, payout.UninterpretedHeading+": "+strings.Join(list.Uninterpreted, ". "))
 		}
-		stored.Order = wallet.Order{Outputs: list.ListOutputs(), IsList: true, Payout: strings.TrimSpace(request.FormValue("payout"))}
-		stored.Order.Key = selectKey(request)
 	}
-	s.redirectToReview(writer, "list", stored, wallet.WithKind(wallet.KindInvalidList, err))
+	if err = wallet.WithKind(wallet.KindInvalidList, err); err == nil {
+		stored.Order, err = s.buildListOrder(stored, list)
+	}
+	s.redirectToReview(writer, "list", stored, err)
+}
+
+// buildListOrder returns the order under the form's name, or else the file's. Its review asks about a name in use.
+func (s *Server) buildListOrder(stored draft, list *payout.List) (wallet.Order, error) {
+	order := wallet.Order{Outputs: list.ListOutputs(), IsList: true, Payout: strings.TrimSpace(stored.Form.Get("payout"))}
+	if order.Key = strings.TrimSpace(stored.Form.Get("name")); order.Key == "" && stored.File.Name == "" {
+		return order, newPageError("error.no_list_name")
+	} else if order.Key == "" {
+		order.NameListAfterFile(stored.File.Name)
+		order.HasDefaultName = false
+	}
+	if earlier, err := s.session.Client.GetPayment(order.Key); err == nil {
+		order.IsRetry, order.Revision = true, wallet.ComputeRevision(earlier)
+	}
+	return order, nil
 }
 
 // readList returns the list also if its rows have problems.
@@ -106,7 +136,7 @@ func (s *Server) readList(stored draft) (*payout.List, error) {
 	list, err := payout.ReadList(data, payout.Options{
 		Currency: s.session.Currency, Separator: amount.ParseSeparator(stored.Form.Get("separator")), IsForm: true,
 		Worksheet: stored.Form.Get("sheet"), AccountColumn: stored.Form.Get("account_column"), AmountColumn: stored.Form.Get("amount_column"),
-		CommasSeparateColumns: stored.Form.Has("commas"), Ignored: strings.Fields(stored.Form.Get("ignore")),
+		CommasSeparateColumns: stored.Form.Has("commas"), Ignored: stored.Form["ignore"],
 	})
 	if err != nil {
 		return nil, err
@@ -116,49 +146,50 @@ func (s *Server) readList(stored draft) (*payout.List, error) {
 
 type reviewView struct {
 	Total      uint64
-	Rows       rowPage[ledger.Output]
-	Repeat     *wallet.Repeat
+	Rows       rowPage[ledger.Output] // those to pay
+	Repeat     *client.Payment
+	Retry      *wallet.RetryPlan
+	PaidCount  int  // rows that Retry skips
 	UsesPayout bool // the money is the payout's, and not this account's
 	CanBeCode  bool
+	// These select the question that answers the draft's error.
+	RepeatsLatestList, MayBeForgotten bool
 }
 
 func (s *Server) showReview(writer http.ResponseWriter, request *http.Request) {
-	order := s.resolveKey(s.drafts.find(request).Order)
+	stored := s.drafts.find(request)
+	order := s.resolveKey(stored.Order)
 	if len(order.Outputs) == 0 {
 		s.renderError(writer, request, errExpiredDraft)
 		return
 	}
-	// Back after paying, and a request that is scanned again, both end here.
-	if payment, err := s.session.FindPayment(order); err == nil {
+	view, outputs := reviewView{Repeat: s.session.FindRepeat(order), Retry: s.session.PlanRetry(order)}, order.Outputs
+	view.UsesPayout = order.Payout != "" || len(order.PayoutID) > 0
+	if view.Retry != nil {
+		outputs, view.UsesPayout = view.Retry.Unpaid, len(view.Retry.PayoutID) > 0
+	} else if payment, err := s.session.FindPayment(order); err == nil {
+		// Back after paying, and a request that is scanned again, both end here.
 		request.Form.Del("draft") // Its error is from before the payment.
+		if order.IsList && !order.HasRows(payment) {
+			request.Form.Set("draft", s.drafts.add(draft{Err: errListChanged}))
+		}
 		s.renderPayment(writer, request, payment, true)
 		return
 	}
-	view := reviewView{
-		Rows: selectRowPage(request, order.Outputs), Repeat: s.session.FindRepeat(order),
-		UsesPayout: order.Payout != "" || len(order.PayoutID) > 0,
-	}
-	view.CanBeCode = len(order.Outputs) == 1 && !view.UsesPayout
-	for _, output := range order.Outputs {
+	view.Rows, view.PaidCount = selectRowPage(request, outputs), len(order.Outputs)-len(outputs)
+	view.CanBeCode = len(outputs) == 1 && !view.UsesPayout && !order.IsList && !order.IsRetry
+	view.RepeatsLatestList = errors.Is(stored.Err, client.ErrRepeatsLatestList)
+	view.MayBeForgotten = errors.Is(stored.Err, client.ErrKeyMayBeForgotten)
+	for _, output := range outputs {
 		view.Total += output.Amount
 	}
 	s.renderPage(writer, request, "review", view)
 }
 
-// correctList replaces a reviewed list by the rows whose account has got nothing, and shows that for review.
-func (s *Server) correctList(writer http.ResponseWriter, request *http.Request) {
-	order := s.drafts.find(request).Order
-	if len(order.Outputs) == 0 {
-		s.redirectToDraft(writer, "error", draft{}, errExpiredDraft)
-		return
-	}
-	order.Corrects = request.FormValue("list")
-	correction, undecided, err := s.session.PrepareCorrection(order)
-	if err != nil {
-		s.redirectToDraft(writer, "error", draft{}, err)
-		return
-	}
-	s.redirectToDraft(writer, "review", draft{Order: correction}, wallet.NewUndecidedError(undecided))
+// reviewErrorKinds are the errors that the review answers with a question, or that pass with time.
+var reviewErrorKinds = []wallet.ErrorKind{
+	wallet.KindRepeatedPayment, wallet.KindRepeatedList, wallet.KindCancelledRows, wallet.KindHeldRows,
+	wallet.KindForgottenKey, wallet.KindReadingHistory, wallet.KindNotConnected,
 }
 
 func (s *Server) confirmPayment(writer http.ResponseWriter, request *http.Request) {
@@ -168,15 +199,24 @@ func (s *Server) confirmPayment(writer http.ResponseWriter, request *http.Reques
 		s.redirectToDraft(writer, "error", draft{}, errExpiredDraft)
 		return
 	}
-	existing, err := s.session.Client.GetPayment(order.GetKey())
-	if err != nil {
-		order.IsCarried, order.IsRepeat = request.FormValue("method") == "code", request.FormValue("repeat") != ""
-		order.IsKeyNew = true
-		_, err = s.session.PayReviewed(order, request.FormValue("repeated_key"))
-	} else if !order.Matches(existing) {
-		err = client.ErrKeyReused
+	isTicked := func(name string) bool { return request.FormValue(name) != "" }
+	order.IsCarried, order.PaysCancelled, order.PaysHeld = request.FormValue("method") == "code", isTicked("cancelled"), isTicked("held")
+	if answer := request.FormValue("latest"); answer != "" {
+		order.IsRepeat, order.ContinuesLatestList = answer == "new", answer == "same"
 	}
-	if errors.Is(err, wallet.ErrUnconfirmedRepeat) || wallet.GetErrorKind(err) == wallet.KindNotConnected {
+	var err error
+	if isTicked("new_keys") {
+		err = s.session.Client.ConfirmNewKeys()
+	}
+	if existing, unknown := s.session.Client.GetPayment(order.GetKey()); unknown == nil && s.session.PlanRetry(order) == nil {
+		if !order.HasRows(existing) {
+			err = errListChanged
+		}
+	} else if err == nil {
+		_, err = s.session.PayReviewed(order, request.FormValue("repeat"))
+	}
+	if err != nil && slices.Contains(reviewErrorKinds, wallet.GetErrorKind(err)) {
+		stored.Order.IsRepeat, stored.Order.ContinuesLatestList = order.IsRepeat, order.ContinuesLatestList
 		s.redirectToDraft(writer, "review", stored, err)
 		return
 	}

@@ -12,24 +12,20 @@ import (
 	"github.com/bilvana/mixledger/internal/wallet"
 )
 
-// paymentRow is a row of a payment, and what has become of it in its list.
 type paymentRow struct {
 	client.Row
 	Index         int
 	IsCorrectable bool
-	LaterKey      string // of the payment that has taken the row over
-	IsRemoved     bool   // by a corrected file
 }
 
 type paymentView struct {
 	wallet.Summary
-	PayableCount int // rows that a retry would pay
-	MayHavePaid  bool
-	Page         rowPage[paymentRow]   // unpaid rows first
-	IsRevisited  bool                  // the user tried to make this payment again
-	Others       []client.OtherPayment // for a held payment, which may be one of them
-	HasReceipt   bool
-	RetryKey     string // set once the unpaid rows are retried
+	RetriableCount int
+	Revision       string
+	MayHavePaid    bool
+	Page           rowPage[paymentRow] // retriable rows first
+	IsRevisited    bool                // the user tried to make this payment again
+	HasReceipt     bool
 }
 
 func (s *Server) showPayment(writer http.ResponseWriter, request *http.Request) {
@@ -47,29 +43,21 @@ func (s *Server) renderPayment(writer http.ResponseWriter, request *http.Request
 	if isRevisited {
 		summarize = overview.SummarizeRepeat
 	}
-	view := paymentView{Summary: summarize(payment), IsRevisited: isRevisited}
-	var list wallet.ListView
-	if view.UnpaidCount > 0 {
-		list = s.session.GetListView(payment.Key)
+	view := paymentView{
+		Summary: summarize(payment), IsRevisited: isRevisited, MayHavePaid: wallet.MayHavePaid(payment), Revision: wallet.ComputeRevision(payment),
 	}
-	view.PayableCount, view.MayHavePaid = len(list.IsPayable), wallet.MayHavePaid(payment)
-	var unpaid, others []paymentRow
-	for index, row := range payment.Rows {
-		shown := paymentRow{row, index, list.IsPayable[index] && !list.HasPayout, list.LaterKeys[index], list.IsRemoved[index]}
-		if wallet.IsUnpaid(row) {
-			unpaid = append(unpaid, shown)
+	var retriable, others []paymentRow
+	for index, row := range view.Rows {
+		if wallet.CanRetry(payment) && wallet.IsRetriable(row) {
+			retriable = append(retriable, paymentRow{row, index, wallet.IsUnpaid(row) && len(payment.PayoutID) == 0})
 		} else {
-			others = append(others, shown)
+			others = append(others, paymentRow{Row: row})
 		}
 	}
-	view.Page = selectRowPage(request, slices.Concat(unpaid, others))
-	if payment.Status == client.StatusHeld {
-		view.Others = s.session.Client.ListOtherPayments()
-	}
+	view.RetriableCount, view.Page = len(retriable), selectRowPage(request, slices.Concat(retriable, others))
 	if payment.Status.IsFinal() {
 		_, err := s.session.Client.ExportReceipts(payment.Key)
-		retry, _ := s.session.Client.GetPayment(wallet.GetRetryKey(payment.Key)) // The zero value if there is none.
-		view.HasReceipt, view.RetryKey = err == nil, retry.Key
+		view.HasReceipt = err == nil
 	}
 	s.renderPage(writer, request, "payment", view)
 }
@@ -91,10 +79,6 @@ func (s *Server) changePayment(writer http.ResponseWriter, request *http.Request
 			redirect(writer, "balance-code", "key", key, "draft", s.drafts.add(draft{Code: code}))
 			return
 		}
-	case "pay-again", "dismiss":
-		_, err = s.session.Client.ResolveHeld(key, action == "pay-again")
-	case "pay-all":
-		_, err = s.session.Client.PayAllHeld(key)
 	default:
 		err = fmt.Errorf("change %q is unknown", action)
 	}
@@ -106,7 +90,8 @@ func (s *Server) changePayment(writer http.ResponseWriter, request *http.Request
 }
 
 func (s *Server) retryPayment(writer http.ResponseWriter, request *http.Request) {
-	order, err := s.session.PrepareRetry(request.FormValue("key"), strings.TrimSpace(request.FormValue("payout")))
+	order, err := s.prepareRetry(request, "key", nil)
+	order.Payout = cmp.Or(strings.TrimSpace(request.FormValue("payout")), order.Payout)
 	s.redirectToReview(writer, "error", draft{Order: order}, err)
 }
 

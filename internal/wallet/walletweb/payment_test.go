@@ -59,12 +59,3 @@ func TestEachReviewOfOneFormPaysWhatItShowed(t *testing.T) {
 	}
 	page.requirePaymentCount(2)
 }
-
-func (c fixedPaymentClient) ListRetainedPayments() []client.Payment {
-	return []client.Payment{c.payment}
-}
-
-func TestRejectedRowOfAListCanBeCorrectedAlthoughItIsAlone(t *testing.T) {
-	page := openPageWithPayment(t, client.Payment{Key: "row", Status: client.StatusRejected, List: &client.ListLink{Key: "row"}})
-	page.openPath("payment?key=row", "Correct this row")
-}

@@ -131,7 +131,7 @@ func (s *Server) redirectByCode(writer http.ResponseWriter, request *http.Reques
 }
 
 func (s *Server) redirectToRequest(writer http.ResponseWriter, scanned wallet.Request) error {
-	order := wallet.Order{Key: rand.Text(), Outputs: []ledger.Output{{Recipient: scanned.Recipient, Amount: scanned.Amount}}, SaleID: scanned.SaleID, IsCarried: true}
+	order := wallet.Order{Key: rand.Text(), IsKeyNew: true, Outputs: []ledger.Output{{Recipient: scanned.Recipient, Amount: scanned.Amount}}, SaleID: scanned.SaleID, IsCarried: true}
 	if err := s.session.CheckRecipients(order); err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -18,6 +19,11 @@ func (p *testPage) reviewPayment(recipient, amount string, expected ...string) {
 	p.t.Helper()
 	p.openPath("pay")
 	p.submitForm("pay", map[string]string{"recipient": recipient, "amount": amount}, nil, expected...)
+}
+
+// tickRepeat returns the field of the review's box for a repeated payment.
+func (p *testPage) tickRepeat() map[string]string {
+	return map[string]string{"repeat": regexp.MustCompile(`name="repeat" value="(\w+)"`).FindStringSubmatch(p.body)[1]}
 }
 
 func (p *testPage) requirePaymentCount(expected int) {
@@ -73,25 +79,25 @@ func TestRepeatedFormPaysOnceAndARepeatNeedsATick(t *testing.T) {
 	page.reviewPayment(ledger.FormatAccount(1), "12.5", "the same payment before")
 	page.submitForm("confirm", nil, nil, "nothing was paid")
 	page.requirePaymentCount(1)
-	page.submitForm("confirm", map[string]string{"repeat": "on"}, nil, "Waiting")
+	page.submitForm("confirm", page.tickRepeat(), nil, "Waiting")
 	page.requirePaymentCount(2)
 }
 
 // Two tabs show the review of one repeated payment. The second review does not name the payment of the first.
 func TestTickConfirmsOnlyThePaymentThatItsReviewShowed(t *testing.T) {
-	page, tick := openPage(t, buildOfflineConfig()), map[string]string{"repeat": "on"}
+	page := openPage(t, buildOfflineConfig())
 	page.reviewPayment(ledger.FormatAccount(1), "12.50")
 	page.submitForm("confirm", nil, nil)
 	page.reviewPayment(ledger.FormatAccount(1), "12.50", "the same payment before")
 	staleReview := page.body
 	page.reviewPayment(ledger.FormatAccount(1), "12.50", "the same payment before")
-	page.submitForm("confirm", tick, nil)
+	page.submitForm("confirm", page.tickRepeat(), nil)
 	page.requirePaymentCount(2)
 
 	page.body = staleReview
-	page.submitForm("confirm", tick, nil)
+	page.submitForm("confirm", page.tickRepeat(), nil)
 	page.requirePaymentCount(2)
-	page.submitForm("confirm", tick, nil)
+	page.submitForm("confirm", page.tickRepeat(), nil)
 	page.requirePaymentCount(3)
 }
 
@@ -211,7 +217,7 @@ func TestSaleWithAnOfflineBuyer(t *testing.T) {
 func TestPartlyPaidListAndItsReceipt(t *testing.T) {
 	inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
 		page := openPage(t, n.GetPhoneConfig(0))
-		page.submitForm("list", map[string]string{"key": "list", "rows": fmt.Sprintf("account,amount\n%s,6\n%s,7", ledger.FormatAccount(1), ledger.FormatAccount(2))}, nil)
+		page.submitForm("list", map[string]string{"name": "list", "rows": fmt.Sprintf("account,amount\n%s,6\n%s,7", ledger.FormatAccount(1), ledger.FormatAccount(2))}, nil)
 		page.submitForm("confirm", nil, nil)
 		page.waitForText(n, "Partly paid")
 		page.openPath(page.path, `class="figure">6.00 XTS`, "of 13.00 XTS")
@@ -221,90 +227,4 @@ func TestPartlyPaidListAndItsReceipt(t *testing.T) {
 		page.openPath("receipt-file?key=list")
 		page.submitForm("verify", nil, []byte(page.body), "To "+ledger.FormatAccount(1))
 	})
-}
-
-// holdingClient has one held payment, and records the decision about it.
-type holdingClient struct {
-	wallet.Client
-	status client.Status
-}
-
-func (c *holdingClient) GetPayment(key string) (client.Payment, error) {
-	if key != "rent" {
-		return c.Client.GetPayment(key)
-	}
-	return client.Payment{Key: key, Status: c.status, Rows: []client.Row{{Output: client.Output{Recipient: client.AccountFromIndex(1), Amount: 5}, Status: c.status}}}, nil
-}
-
-func (c *holdingClient) ListOtherPayments() []client.OtherPayment {
-	return []client.OtherPayment{{Row: &client.Row{Output: client.Output{Recipient: client.AccountFromIndex(2), Amount: 700}, Status: client.StatusConfirmed}}, {}}
-}
-
-func (c *holdingClient) ResolveHeld(key string, payAgain bool) (client.Payment, error) {
-	c.status = map[bool]client.Status{true: client.StatusQueued, false: client.StatusDismissed}[payAgain]
-	return c.GetPayment(key)
-}
-
-// heldListClient has one held list, and records the decision about it.
-type heldListClient struct {
-	wallet.Client
-	decision string
-	payoutID []byte
-	list     *client.ListLink
-}
-
-func (c *heldListClient) GetPayment(key string) (client.Payment, error) {
-	row := client.Row{Output: client.Output{Recipient: client.AccountFromIndex(1), Amount: 5}, Status: client.StatusHeld}
-	paid := client.Row{Output: row.Output, Status: client.StatusConfirmed}
-	return client.Payment{Key: key, Status: client.StatusHeld, Rows: []client.Row{row, paid, row}, PayoutID: c.payoutID, List: c.list}, nil
-}
-
-func (c *heldListClient) ResolveHeld(key string, payAgain bool) (client.Payment, error) {
-	c.decision = map[bool]string{true: "pay-again", false: "dismiss"}[payAgain]
-	return c.GetPayment(key)
-}
-
-func (c *heldListClient) PayAllHeld(key string) (client.Payment, error) {
-	c.decision = "pay-all"
-	return c.GetPayment(key)
-}
-
-func TestHeldListOffersBothDecisions(t *testing.T) {
-	page := openPage(t, buildOfflineConfig())
-	held := &heldListClient{Client: page.session.Client}
-	page.session.Client = held
-	for _, change := range []string{"pay-again", "pay-all"} {
-		page.openPath("payment?key=week", "Held rows: 2 of 3", `value="`+change+`"`)
-		if page.submitForm("payment", map[string]string{"change": change}, nil); held.decision != change {
-			t.Errorf("the decision is %q, expected %q", held.decision, change)
-		}
-	}
-}
-
-func TestHeldCorrectionExplainsRowsThatStayHeld(t *testing.T) {
-	page := openPage(t, buildOfflineConfig())
-	page.session.Client = &heldListClient{Client: page.session.Client, list: &client.ListLink{Key: "week"}}
-	page.openPath("payment?key=correction", "pay it in a new file")
-	if page.openPath("payment?key=week"); page.hasText("pay it in a new file") {
-		t.Error("the list itself shows the advice for a correction")
-	}
-}
-
-func TestHeldPayoutOffersPayAll(t *testing.T) {
-	page := openPage(t, buildOfflineConfig())
-	page.session.Client = &heldListClient{Client: page.session.Client, payoutID: client.DerivePayoutID("week")}
-	page.openPath("payment?key=week", `value="pay-again"`, `value="pay-all"`)
-}
-
-func TestHeldPaymentIsNeverCalledUnpaid(t *testing.T) {
-	for change, expected := range map[string]string{"dismiss": "may have paid it", "pay-again": "when there is signal"} {
-		page := openPage(t, buildOfflineConfig())
-		page.session.Client = &holdingClient{Client: page.session.Client, status: client.StatusHeld}
-		page.openPath("", "From your other phone", "7.00 XTS")
-		page.reviewPayment(ledger.FormatAccount(2), "7", "before: from your other phone")
-		page.openPath("payment?key=rent", "May be paid", "7.00 XTS", `value="`+change+`"`)
-		if page.submitForm("payment", map[string]string{"change": change}, nil, expected, "0.05 XTS"); page.hasText("no money") || page.hasText(`id="retry"`) {
-			t.Errorf("after %s the page reads:\n%s", change, page.body)
-		}
-	}
 }

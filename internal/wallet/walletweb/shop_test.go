@@ -1,7 +1,6 @@
 package walletweb
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
@@ -155,31 +154,4 @@ func TestOpenSaleStaysUntilItIsClosed(t *testing.T) {
 	if count := len(page.session.ListSales()); count > 52 {
 		t.Errorf("the wallet keeps %d sales, expected the open one and at most 51 closed ones", count)
 	}
-}
-
-func TestCorrectedListPaysOnlyTheCorrectedRow(t *testing.T) {
-	page := openPage(t, buildOfflineConfig())
-	submitList := func(lastAccount uint32, expected ...string) {
-		rows := "account,amount\n"
-		for _, account := range []uint32{1, 2, lastAccount} {
-			rows += fmt.Sprintln(ledger.FormatAccount(account) + ",5")
-		}
-		page.openPath("list")
-		page.submitForm("list", map[string]string{"rows": rows}, nil, expected...)
-	}
-	submitList(3)
-	page.submitForm("confirm", nil, nil)
-	submitList(4, "already paid 2 of these 3 accounts")
-	page.submitForm("confirm", nil, nil, "nothing was paid")
-	review := page.body
-	var corrections []string
-	for range 2 {
-		page.body = review
-		page.submitForm("correct", nil, nil, `class="figure">5.00 XTS`, ledger.FormatAccount(4))
-		corrections = append(corrections, page.body)
-	}
-	for _, page.body = range corrections {
-		page.submitForm("confirm", nil, nil, "Waiting")
-	}
-	page.requirePaymentCount(2)
 }

@@ -24,22 +24,30 @@ func TestCorrectedListAndFurtherBuyer(t *testing.T) {
 		requireKind(t, getError(seller.CloseSale(sale.ID, "")), "sale_finished")
 
 		must(0, seller.Start(nil))
-		buildList := func(key string, lastAmount int64) *Order {
+		buildList := func(key string, lastAccount uint32) *Order {
 			order := NewOrder(key)
 			must(0, order.AddRow(ledger.FormatAccount(0), 5))
-			must(0, order.AddRow(ledger.FormatAccount(2), lastAmount))
+			must(0, order.AddRow(ledger.FormatAccount(lastAccount), 5))
 			return order
 		}
-		must(seller.Pay(buildList("first", 5)))
-		corrected := buildList("second", 8)
-		requireKind(t, getError(seller.Pay(corrected)), "repeated_list")
-		requireKind(t, getError(seller.PrepareCorrection(corrected, "first")), "undecided_rows")
-		must(0, corrected.AddRow(ledger.FormatAccount(3), 3))
-		correction := must(seller.PrepareCorrection(corrected, "first"))
-		rows := decodeJSON[client.Payment](seller.Pay(correction.GetOrder())).Rows
-		undecided := decodeJSON[[]client.Output](correction.ListUndecided())
-		if len(rows) != 1 || rows[0].Amount != 3 || len(undecided) != 1 || undecided[0].Amount != 8 {
-			t.Errorf("the correction has the rows %+v and omits %+v, expected one of 3 and one of 8", rows, undecided)
+		payList := func(order *Order) (payment client.Payment) {
+			payment = decodeJSON[client.Payment](seller.Pay(order))
+			n.WaitUntil("the list's outcome", func() bool {
+				payment = decodeJSON[client.Payment](seller.GetPayment(payment.Key))
+				return payment.Status.IsFinal()
+			})
+			return payment
+		}
+		payList(buildList("first", 5000))
+		corrected, renamed := buildList("first", 2), buildList("second", 3)
+		requireKind(t, getError(seller.Pay(corrected)), "key_reused")
+		requireKind(t, getError(seller.Pay(renamed)), "repeated_list")
+		corrected.AllowRetry()
+		renamed.ContinueLatestList()
+		for _, order := range []*Order{corrected, renamed} {
+			if rows := payList(order).Rows; rows[0].Reason != client.ReasonAlreadyPaid || rows[1].Status != client.StatusConfirmed || rows[1].Reason != "" {
+				t.Errorf("the rows are %+v, expected one that was paid earlier and one that is paid now", rows)
+			}
 		}
 	})
 }

@@ -1,0 +1,152 @@
+package wallet
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/bilvana/mixledger/client"
+	"github.com/bilvana/mixledger/internal/ledger"
+)
+
+// The ledger pays each row of an ID once, so a later attempt under it is the retry and the correction of a payment. This
+// file decides whether an order starts one, and what its user must agree to first.
+
+// NameListAfterFile gives a list whose user chose no name that of its file. A payout's name tells one week's file from
+// the next. Without one, an equal name proves nothing, so the order gets HasDefaultName.
+func (o *Order) NameListAfterFile(path string) {
+	o.Key, o.HasDefaultName = strings.TrimSuffix(filepath.Base(path), filepath.Ext(path)), true
+	if payoutName := strings.TrimSpace(o.Payout); payoutName != "" {
+		o.Key, o.HasDefaultName = payoutName+"/"+o.Key, false
+	}
+}
+
+// ComputeRevision returns a value that changes with every attempt and outcome of payment.
+func ComputeRevision(payment client.Payment) string {
+	return computeCodeDigest(fmt.Sprint(payment.Rows, payment.FinalAt.Unix()))
+}
+
+// CanRetry reports whether payment may get a later attempt. A sale's cannot: its seller was shown a final outcome.
+func CanRetry(payment client.Payment) bool {
+	return payment.SaleID == "" && (payment.Status.IsFinal() || payment.Status == client.StatusHeld)
+}
+
+// IsRetriable reports whether a later attempt with the same rows would try to pay row.
+func IsRetriable(row client.Row) bool {
+	return !row.IsDropped && (IsUnpaid(row) || row.Status == client.StatusHeld)
+}
+
+// RetryPlan describes the later attempt that an order would start.
+type RetryPlan struct {
+	Earlier client.Payment
+	// Unpaid holds the order's rows that Earlier has neither paid nor dismissed. The ledger refuses those that overlap a paid one.
+	Unpaid []ledger.Output
+	// CancelledCount and HeldCount count the rows of Unpaid whose account has such a row in Earlier.
+	CancelledCount, HeldCount int
+	// PayoutID is that of the attempt. An order without one keeps Earlier's, or own money would pay the payout's rows.
+	PayoutID []byte
+}
+
+// PlanRetry returns nil unless order would start a later attempt.
+func (s *Session) PlanRetry(order Order) *RetryPlan {
+	earlier, err := s.Client.GetPayment(order.GetKey())
+	if err != nil || !order.IsRetry || !CanRetry(earlier) || order.Revision != "" && order.Revision != ComputeRevision(earlier) {
+		return nil
+	}
+	plan := &RetryPlan{Earlier: earlier, PayoutID: order.convert().PayoutID}
+	if len(plan.PayoutID) == 0 {
+		plan.PayoutID = earlier.PayoutID
+	}
+	paidCounts, isCancelled, wasHeld := make(map[ledger.Output]int), make(map[uint32]bool), make(map[uint32]bool)
+	for _, row := range earlier.Rows {
+		switch output := convertOutput(row.Output); {
+		case row.Status == client.StatusConfirmed || row.Status == client.StatusDismissed || IsAlreadyPaid(row):
+			paidCounts[output]++
+		case row.Status == client.StatusCancelled:
+			isCancelled[output.Recipient] = true
+		case row.Status == client.StatusHeld:
+			wasHeld[output.Recipient] = true
+		}
+	}
+	for _, output := range order.Outputs {
+		if paidCounts[output]--; paidCounts[output] >= 0 {
+			continue
+		}
+		plan.Unpaid = append(plan.Unpaid, output)
+		if isCancelled[output.Recipient] {
+			plan.CancelledCount++
+		}
+		if wasHeld[output.Recipient] {
+			plan.HeldCount++
+		}
+	}
+	return plan
+}
+
+// retryOrder starts the attempt of plan, unless its user has yet to decide something.
+func (s *Session) retryOrder(order Order, plan *RetryPlan) (client.Payment, error) {
+	earlier, name := plan.Earlier, QuoteText(order.Key)
+	converted := order.convert()
+	converted.PayoutID, converted.IsList = plan.PayoutID, converted.IsList || earlier.IsList
+	switch tally := tallyRows(earlier.Rows); {
+	case order.HasDefaultName && MayHavePaid(earlier):
+		return client.Payment{}, NewError(KindNameInUse, "error.name_in_use", name, FormatTime(earlier.CreatedAt),
+			tally.paidCount+tally.alreadyPaidCount, len(earlier.Rows))
+	case order.HasRows(earlier) && len(plan.Unpaid) == 0:
+		return earlier, nil
+	case !earlier.IsList && MayHavePaid(earlier) && !order.HasRows(earlier):
+		return client.Payment{}, client.ErrKeyReused
+	case plan.CancelledCount > 0 && !order.PaysCancelled:
+		return client.Payment{}, NewError(KindCancelledRows, "error.cancelled_rows", plan.CancelledCount, name)
+	case plan.HeldCount > 0 && !order.PaysHeld:
+		return client.Payment{}, NewError(KindHeldRows, "error.held_rows", plan.HeldCount, name)
+	}
+	return s.Client.Retry(converted)
+}
+
+// PrepareRetry returns the order for a later attempt of the payment with key, in its present state. replacements
+// holds the outputs that replace unpaid rows, by index in the payment.
+func (s *Session) PrepareRetry(key string, replacements map[int]ledger.Output) (Order, error) {
+	payment, err := s.Client.GetPayment(key)
+	switch {
+	case err != nil:
+		return Order{}, err
+	case payment.SaleID != "":
+		return Order{}, NewError(KindNothingToRetry, "error.sale_not_retriable")
+	case !CanRetry(payment) || !slices.ContainsFunc(payment.Rows, IsRetriable):
+		return Order{}, NewError(KindNothingToRetry, "error.nothing_to_retry")
+	}
+	order := Order{Key: key, IsList: payment.IsList, PayoutID: payment.PayoutID, IsRetry: true, Revision: ComputeRevision(payment)}
+	order.Payout = s.GetOverview().GetPayoutName(payment)
+	for index, row := range payment.Rows {
+		if IsUnpaid(row) && !row.IsDropped {
+			order.Outputs = append(order.Outputs, cmp.Or(replacements[index], convertOutput(row.Output)))
+		} else if !row.IsDropped {
+			order.Outputs = append(order.Outputs, convertOutput(row.Output))
+		}
+	}
+	return order, nil
+}
+
+// Matches reports whether payment has the rows and the payout of the order.
+func (o Order) Matches(payment client.Payment) bool {
+	return o.HasRows(payment) && bytes.Equal(payment.PayoutID, o.convert().PayoutID)
+}
+
+// HasRows reports whether the latest attempt of payment has the order's rows, in any order.
+func (o Order) HasRows(payment client.Payment) bool {
+	counts := make(map[ledger.Output]int)
+	for _, output := range o.Outputs {
+		counts[output]++
+	}
+	rows := slices.DeleteFunc(slices.Clone(payment.Rows), isDropped)
+	return len(rows) == len(o.Outputs) && !slices.ContainsFunc(rows, func(row client.Row) bool {
+		counts[convertOutput(row.Output)]--
+		return counts[convertOutput(row.Output)] < 0
+	})
+}
+
+func isDropped(row client.Row) bool { return row.IsDropped }

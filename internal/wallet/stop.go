@@ -1,0 +1,42 @@
+package wallet
+
+import (
+	"slices"
+
+	"github.com/bilvana/mixledger/client"
+)
+
+// actionsAfterFork report the fork with the state that they return, or save the evidence. Any other could state an
+// outcome that no longer holds.
+var actionsAfterFork = []Action{ActionGetOverview, ActionGetSnapshot, ActionFormatStatus, ActionExportReceipts}
+
+// getStopError returns why the client sends and learns nothing more, or nil.
+func getStopError(health client.Health) error {
+	switch {
+	case health.IsForked:
+		return client.ErrFork
+	case health.IsReplaced:
+		return client.ErrReplaced
+	case health.HasStorageFailure:
+		return client.ErrStorage
+	}
+	return nil
+}
+
+// DescribeStop says why the wallet has stopped and what to do, or nothing.
+func (s Snapshot) DescribeStop() string {
+	if err := getStopError(s.Health); err != nil {
+		return s.translate("hint." + string(GetErrorKind(err)))
+	}
+	return ""
+}
+
+// checkStopped returns an error if the wallet has met a fork or is replaced, and must refuse action.
+func (s *Session) checkStopped(action Action) error {
+	switch health := s.Client.GetHealth(); {
+	case slices.Contains(actionsAfterFork, action):
+	case health.IsForked, health.IsReplaced && action != ActionGetPayment:
+		return getStopError(health)
+	}
+	return nil
+}
