@@ -95,7 +95,7 @@ func (c *Client) SignBalanceCode() (string, error) {
 }
 
 // SignHistoryCode is SignBalanceCode for the next page that the wallet lacks: of old outcomes, of the incoming
-// payments after RequestIncoming, or of the latest list after ErrReadingHistory. It returns nothing if there is none.
+// payments after RequestIncomingByCode, or of the latest list after ErrReadingHistory. It returns nothing if there is none.
 func (c *Client) SignHistoryCode() (string, error) {
 	return c.wallet.signQueryCode(func() *ledger.Query {
 		c.wallet.expireQueries()

@@ -119,7 +119,7 @@ func (w *wallet) moveIncomingCursor(cursor pageCursor, maxHeight uint64) {
 	if knownEnd >= cursor.end.Count && !mayBeRetained {
 		w.account.IncomingCount, w.account.IncomingHeight = state.incomingEnd.Count, state.incomingHeight
 		state.incomingFrom, state.incomingCursor, w.account.Balance.IncomingTime = state.nextIncomingFrom, nil, state.incomingTime
-		state.nextIncomingFrom = 0
+		state.nextIncomingFrom, state.isRequestedByCode = 0, false
 		if w.packets.last > 0 {
 			state.pollUntil = w.packets.last + pollPackets
 		}

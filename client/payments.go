@@ -149,7 +149,7 @@ func (w *wallet) takeSnapshot(order *orderbook.Order) Payment {
 		CreatedAt: stored.CreatedAt, FinalAt: stored.FinalAt, LeavesAt: w.estimateDeparture(stored),
 		CancelRequested: stored.CancelRequested, PayoutID: slices.Clone(stored.PayoutID), Code: stored.Code,
 		SaleID: stored.SaleID, NeedsCode: stored.NeedsCode(), IsSentDirectly: stored.IsCarried && stored.IsSentDirectly,
-		FinalPhoneTime: stored.FinalPhoneTime, IsList: stored.IsList,
+		FinalPhoneTime: stored.FinalPhoneTime, IsList: stored.IsList, IsCarried: stored.IsCarried,
 	}
 	if stored.ListKey != stored.Key {
 		payment.AmendedKey = stored.ListKey

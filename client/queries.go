@@ -35,6 +35,8 @@ type queryState struct {
 	incomingEnd    ledger.Checkpoint
 	incomingHeight uint64
 	incomingTime   time.Time
+	// isRequestedByCode is set from RequestIncomingByCode until the reading ends.
+	isRequestedByCode bool
 	// pollUntil is the greatest incomingFrom of a poll.
 	pollUntil uint64
 	scan      *historyScan
@@ -92,6 +94,14 @@ func (c *Client) RequestBalance() error { return c.wallet.requestQuery(false) }
 
 // RequestIncoming is RequestBalance followed by the pages of the latest Config.HistoryLimit incoming payments.
 func (c *Client) RequestIncoming() error { return c.wallet.requestQuery(true) }
+
+// RequestIncomingByCode is RequestIncoming for SignHistoryCode alone. It adds no query to this phone's packets: one that
+// left at the reconnection would identify the phone.
+func (c *Client) RequestIncomingByCode() {
+	c.wallet.mutex.Lock()
+	defer c.wallet.unlock()
+	c.wallet.queries.isRequestedByCode, c.wallet.queries.incomingCursor = true, nil // Its statement can be of any age.
+}
 
 // GetBalance returns the last proven state of the account. Every answer to a payment updates it too. It needs
 // no network.
@@ -154,7 +164,7 @@ func (w *wallet) newBalanceQuery() *ledger.Query {
 // reconnection, which the order's delay is to prevent.
 func (w *wallet) planQuery() plannedQuery {
 	isOnline := !w.isInOutage()
-	return w.findMostUrgentQuery(isOnline, !w.isQueryDelayed(), isOnline && w.account.Reading.IsActive)
+	return w.findMostUrgentQuery(isOnline, w.queries.isRequested() && !w.isQueryDelayed(), isOnline && w.account.Reading.IsActive)
 }
 
 // findMostUrgentQuery considers every answer so far. mayServeOrders allows the queries for which orders wait,
@@ -171,7 +181,7 @@ func (w *wallet) findMostUrgentQuery(mayServeOrders, mayServeRequests, mayReadAh
 		return plannedQuery{w.newQuery(ledger.QuerySent, w.listReader.Cursor), true}
 	case mayServeRequests && state.incomingCursor != nil:
 		return plannedQuery{query: w.newQuery(ledger.QueryReceived, state.incomingCursor.end)}
-	case mayServeRequests && state.incomingFrom > state.pollUntil:
+	case mayServeRequests && (state.incomingFrom > state.pollUntil || state.isRequestedByCode):
 		return plannedQuery{query: w.newQuery(ledger.QueryReceived, ledger.Checkpoint{})}
 	case mayServeRequests && state.isRequested():
 		return plannedQuery{query: w.newBalanceQuery()}
@@ -248,10 +258,11 @@ func (w *wallet) encodeQuery(query *ledger.Query, isHalted bool) []byte {
 // advanceQueries completes or continues the requests that a proven statement from networkTime answers.
 func (w *wallet) advanceQueries(packet uint64, statement *ledger.Statement, networkTime time.Time) {
 	state := &w.queries
+	isRequestedByCode := packet == 0 && state.isRequestedByCode
 	if packet == 0 {
 		packet = math.MaxUint64 // The user has just had the code carried.
 	}
-	startsReading := state.incomingFrom != 0 && packet >= state.incomingFrom && state.incomingCursor == nil
+	startsReading := (isRequestedByCode || state.incomingFrom != 0 && packet >= state.incomingFrom) && state.incomingCursor == nil
 	endsBalanceRequest := state.balanceFrom != 0 && packet >= state.balanceFrom
 	if endsBalanceRequest {
 		state.balanceFrom = 0

@@ -155,6 +155,8 @@ type Payment struct {
 	SaleID string `json:"sale_id,omitempty"`
 	// NeedsCode means that the code is void. Repeat SignCode for a new one, or call SendDirectly or Cancel.
 	NeedsCode bool `json:"needs_code,omitempty"`
+	// IsCarried marks a payment of SignCode.
+	IsCarried bool `json:"carried,omitempty"`
 	// IsSentDirectly means that this phone also sends a payment of SignCode.
 	IsSentDirectly bool `json:"sent_directly,omitempty"`
 	IsList         bool `json:"is_list,omitempty"`

@@ -156,10 +156,10 @@ func TestListReceiptsAndHistoryWhileStopped(t *testing.T) {
 			t.Errorf("a stopped wallet has %+v", health)
 		}
 		genesis, receipt := must(os.ReadFile(n.GenesisPath)), must(payer.ExportReceipt("list", 0))
-		if verified := decodeJSON[client.Receipt](VerifyReceipt(genesis, receipt)); must(payer.CountReceipts("list")) != 2 || len(verified.Rows) != 2 {
+		if verified := decodeJSON[client.Receipt](VerifyReceipt(genesis, receipt)); must(payer.CountReceipts("list")) != 2 || len(verified.Rows) != 1 {
 			t.Errorf("receipt = %+v", verified)
 		}
-		requireKind(t, getError(payer.ExportReceipt("list", 1)), "no_receipt")
+		requireKind(t, getError(payer.ExportReceipt("list", 2)), "no_receipt")
 		requireKind(t, getError(VerifyReceipt(genesis, receipt[1:])), "invalid_proof")
 		requireKind(t, getError(VerifyReceipt(nil, receipt)), "invalid_genesis")
 	})

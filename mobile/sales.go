@@ -54,13 +54,11 @@ func (w *Wallet) DiscardCarried(id string) error {
 	return exportError(err)
 }
 
-// SignBalanceCode returns a balance query for another phone to carry. Pass its answer to Scan. Unless the wallet is
-// started, SignHistoryCode then asks for any new incoming payments.
+// SignBalanceCode returns a balance query for another phone to carry. Pass its answer to Scan. SignHistoryCode
+// then asks for any new incoming payments.
 func (w *Wallet) SignBalanceCode() (string, error) {
 	return exportResult(callSession(w, false, func(s *wallet.Session) (string, error) {
-		if err := s.RequestIncomingByCode(); err != nil {
-			return "", err
-		}
+		s.Client.RequestIncomingByCode()
 		return s.Client.SignBalanceCode()
 	}))
 }

@@ -59,11 +59,12 @@ func (f *paymentFlags) followPayment(ctx context.Context, command wallet.Command
 	if expected != client.StatusConfirmed {
 		isExpected = summary.Status == expected || summary.Status == client.StatusDismissed
 	}
-	isForgotten := func(row client.Row) bool { return row.Reason == client.ReasonKeyMayBeForgotten }
 	switch {
+	case summary.ShowsCode && f.Wait > 0:
+		return errors.Join(fmt.Errorf("the payment is a code; mixledger wallet status %[1]s prints it, and wallet send %[1]s sends it", wallet.QuoteText(summary.Key)), err)
 	case summary.Status == client.StatusHeld:
 		return errors.Join(newHeldError(summary.Key), err)
-	case slices.ContainsFunc(summary.Rows, isForgotten):
+	case slices.ContainsFunc(summary.Rows, wallet.IsForgotten):
 		return errors.Join(wallet.NewError(wallet.KindForgottenKey, "error.key_may_be_forgotten"), err)
 	case command.Order.HasDefaultName && summary.EarlierCount > 0 && !command.Order.ContinuesLatestList:
 		return errors.Join(fmt.Errorf("an earlier list named %s paid %d of these rows, which got nothing now. If this file is a new list, pay "+
@@ -72,6 +73,8 @@ func (f *paymentFlags) followPayment(ctx context.Context, command wallet.Command
 		return errors.Join(fmt.Errorf("the payment leaves later; do not pay again or in cash. Send it now with mixledger wallet send %s", wallet.QuoteText(summary.Key)), err)
 	case !summary.Status.IsFinal() && (f.Wait > 0 || err != nil):
 		return errors.Join(fmt.Errorf("no proof yet, and the payment may still go through; do not pay again or in cash. Follow it with mixledger wallet status %s", wallet.QuoteText(summary.Key)), err)
+	case summary.Status.IsFinal() && command.Order.IsRetry && !command.Order.HasDefaultName && slices.ContainsFunc(summary.Rows, wallet.IsRetriable):
+		return errors.Join(fmt.Errorf("the payment is %s; repeating the command tries what is unpaid again", strings.ToLower(summary.Label)), err)
 	case summary.Status.IsFinal() && !isExpected:
 		return errors.Join(fmt.Errorf("the payment is %s", strings.ToLower(summary.Label)), err)
 	}
@@ -320,6 +323,7 @@ func (c *walletBalanceCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	printStop(reply)
 	switch {
 	case c.Wait <= 0 || reply.HasAnswered(first):
 	case reply.IsOffline:

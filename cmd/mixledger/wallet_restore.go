@@ -25,6 +25,8 @@ func (c *walletTakeOverCommand) Run(ctx context.Context) error {
 	switch {
 	case err != nil:
 		return err
+	case reply.DescribeStop() != "":
+		return errors.New(reply.DescribeStop())
 	case reply.Health.IsTakingOver:
 		return errors.New("no proof yet that the earlier phone is stopped; keep this wallet connected, or pass --carry")
 	case c.JSON:

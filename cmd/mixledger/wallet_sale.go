@@ -44,6 +44,7 @@ func (f *codeFlags) printSignedCode(ctx context.Context, action wallet.Action) e
 	if err != nil {
 		return err
 	}
+	printStop(reply)
 	return f.printCode(reply.Code, map[string]string{"code": reply.Code})
 }
 
@@ -167,6 +168,7 @@ func (f *scanFlags) submitCode(ctx context.Context, command wallet.Command) (err
 	if reply == nil {
 		return addRemedy(err)
 	}
+	printStop(reply)
 	if sale := reply.Scan.Sale; sale != nil && sale.Carried == nil {
 		if !sale.IsPaid {
 			err = errors.New("the code was discarded without an outcome, and the sale is not paid")
@@ -258,6 +260,7 @@ func (c *walletCloseSaleCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	printStop(reply)
 	return printSale(reply, c.JSON)
 }
 

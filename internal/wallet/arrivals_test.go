@@ -84,7 +84,7 @@ func TestOldPaymentIsNoArrivalWhateverTimeTheEntryGives(t *testing.T) {
 				entry := n.Validators[0]
 				n.Update(func() { entry.IsPartitioned = true })
 				time.Sleep(4 * phonenet.SlotLength)
-				contents := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Packed: true, Account: 2}
+				contents := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Account: 2}
 				contents.Outputs = []ledger.Output{output}
 				seed := phonenet.GetAccountSeed(2)
 				signed := must(contents.Sign(n.Chain.Genesis.ID(), ed25519.NewKeyFromSeed(seed[:])))

@@ -2,10 +2,12 @@ package wallet
 
 import (
 	"fmt"
+	"net/netip"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/lab/phonenet"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
@@ -37,6 +39,37 @@ func TestCarriedCheckGivesANewBalanceAfterAnUnfinishedOne(t *testing.T) {
 		_, err := s.buyer.Scan(s.seller.Client.ListCarried()[0].ReceiptCode)
 		if err == nil || !strings.Contains(FormatError(err), "with a new code") {
 			s.t.Errorf("an unreadable answer has the error %v, expected the advice to repeat the check", err)
+		}
+	})
+}
+
+func TestCarriedCheckWithoutSignalListsIncomingPaymentsAndLeavesNoQuery(t *testing.T) {
+	runShop(t, 0, func(s *testShop) {
+		config := buildPhoneConfig(s.Network, 2)
+		var socket *phonenet.Socket
+		config.Listen = func(receive func(netip.AddrPort, []byte)) (client.Socket, error) {
+			socket = s.OpenSocket(phonenet.Lossless, receive)
+			s.Update(func() { socket.IsOffline = true })
+			return socket, nil
+		}
+		owner := openSession(s.t, config, false)
+		payDirectly(s.Network, s.buyer, "gift", ledger.Output{Recipient: 2, Amount: 7})
+		for code := must(owner.SignQueryCode()); code != ""; {
+			id := must(s.seller.Scan(code)).Carried.ID
+			s.WaitUntil("the query has an answer", time.Minute, func() bool { return must(s.seller.Client.GetCarried(id)).Status.IsFinal() })
+			code = must(owner.Scan(must(s.seller.Client.GetCarried(id)).ReceiptCode)).NextQuery
+		}
+		if incoming := owner.Client.ListIncoming(); len(incoming) != 1 || incoming[0].Amount != 7 {
+			s.t.Fatalf("the incoming payments are %+v, expected one of 7", incoming)
+		}
+
+		// A check that nobody carries must not name the account when the signal returns.
+		must(owner.SignQueryCode())
+		before := owner.Client.GetBalance()
+		s.Update(func() { socket.IsOffline = false })
+		s.WaitUntil("the connection", time.Hour, func() bool { return owner.Client.GetHealth().Ready })
+		if time.Sleep(10 * time.Minute); before.QueryPending || owner.Client.GetBalance() != before {
+			s.t.Errorf("the balance changed from %+v to %+v, expected no query", before, owner.Client.GetBalance())
 		}
 	})
 }

@@ -93,7 +93,7 @@ func isInProgress(payment client.Payment) bool {
 }
 
 func (s *Session) executeCommand(command Command) (reply Reply, err error) {
-	if err := s.checkStopped(command.Action); err != nil {
+	if err := s.checkFork(command.Action); err != nil {
 		return Reply{Snapshot: s.GetOverview()}, err
 	}
 	switch command.Action {

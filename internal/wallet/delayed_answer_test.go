@@ -46,7 +46,7 @@ func TestOldPaymentIsNoArrivalAfterADelayedAnswer(t *testing.T) {
 				partitionTime := time.Now()
 				n.Update(func() { faulty.IsPartitioned = true })
 				time.Sleep(3 * phonenet.SlotLength)
-				contents := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Packed: true, Account: 2}
+				contents := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Account: 2}
 				contents.Outputs = []ledger.Output{{Recipient: 1, Amount: 5}}
 				seed := phonenet.GetAccountSeed(2)
 				signed := must(contents.Sign(n.Chain.Genesis.ID(), ed25519.NewKeyFromSeed(seed[:])))

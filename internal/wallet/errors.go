@@ -99,6 +99,7 @@ var clientErrors = []struct {
 	{client.ErrNoReceipt, KindNoReceipt},
 	{client.ErrPaymentOpen, "payment_open"},
 	{client.ErrRepeatsLatestList, KindRepeatedList},
+	{client.ErrNoLatestList, "no_latest_list"},
 	{client.ErrReadingHistory, KindReadingHistory},
 	{client.ErrKeyMayBeForgotten, KindForgottenKey},
 	{client.ErrWrongNetwork, "wrong_network"},
@@ -128,6 +129,8 @@ func translateError(catalogue *locale.Catalogue, err error) (message string, fou
 		return catalogue.Format(translatable.key, translatable.arguments...), true
 	}
 	switch latest, isLatest := errors.AsType[*client.LatestListError](err); {
+	case isLatest && latest.IsIncomplete:
+		return catalogue.Format("error.repeats_unread_list"), true
 	case isLatest && latest.Key == "":
 		return catalogue.Format("error.repeats_read_list", latest.RowCount), true
 	case isLatest:

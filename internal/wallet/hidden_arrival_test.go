@@ -61,7 +61,7 @@ func TestNewPaymentIsAnArrivalWhateverTheClocksShow(t *testing.T) {
 					time.Sleep(phonenet.SlotLength)
 				}
 
-				contents := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Packed: true, Account: 2}
+				contents := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Account: 2}
 				contents.Outputs = []ledger.Output{{Recipient: 1, Amount: 5}}
 				seed := phonenet.GetAccountSeed(2)
 				signed := must(contents.Sign(n.Chain.Genesis.ID(), ed25519.NewKeyFromSeed(seed[:])))
@@ -157,7 +157,7 @@ func TestNewPaymentInABackdatedBlockIsAnArrival(t *testing.T) {
 
 // commitPayment ends any halt with a block in which account 2 pays 5 to account 1. Its slot is early by slotLag.
 func commitPayment(n *phonenet.Network, slotLag uint64) {
-	contents := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Packed: true, Account: 2}
+	contents := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Account: 2}
 	contents.Sequence = uint64(len(n.ListExecuted(2)))
 	contents.Outputs = []ledger.Output{{Recipient: 1, Amount: 5}}
 	seed := phonenet.GetAccountSeed(2)

@@ -268,7 +268,7 @@ func TestReplacedWalletSaysSoAndPaysNothing(t *testing.T) {
 		must(successor.executeCommand(Command{Action: ActionTakeOver}))
 		p.network.WaitUntil("the takeover", repeatWindow, func() bool { return !successor.Client.GetHealth().IsTakingOver })
 		requireNotice(t, p.payOrder(buildListOrder("late", 2)), "Another phone")
-		for _, action := range []Action{ActionPay, ActionRefresh, ActionCreateSale, ActionSignBalanceCode, ActionCancel, ActionPrepareRetry} {
+		for _, action := range []Action{ActionPay, ActionCreateSale, ActionCancel, ActionTakeOver} {
 			_, err := p.executeCommand(Command{Action: action, Key: "list", Order: buildListOrder("list", 1)})
 			if err == nil || !strings.Contains(FormatError(err), "restore it from the recovery phrase") {
 				t.Errorf("%s returned %v, expected the advice for a replaced wallet", action, err)

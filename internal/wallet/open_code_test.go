@@ -16,7 +16,8 @@ func corruptSignature(code string) string {
 	return textcode.Encode(client.PaymentCodePrefix, payload)
 }
 
-// A buyer's valid code has no outcome when a second code of that buyer is rejected. The first one then pays.
+// A buyer's valid code has no outcome when a second code of that buyer is rejected. That rejection is final for the
+// sale, so the first code gets it too.
 func TestFailedCodeDoesNotHideAnOpenCodeOfItsBuyer(t *testing.T) {
 	for name, hasFailedCode := range map[string]bool{"control": false, "failed code": true} {
 		t.Run(name, func(t *testing.T) {
@@ -41,7 +42,10 @@ func TestFailedCodeDoesNotHideAnOpenCodeOfItsBuyer(t *testing.T) {
 					t.Errorf("the sale has the notice %+v, expected the open code",
 						seller.GetOverview().DescribeSale(collected))
 				}
-				n.WaitUntil("the payment", func() bool { return must(seller.GetSale(sale.ID)).IsPaid })
+				n.WaitUntil("the outcome", func() bool { return !must(seller.GetSale(sale.ID)).IsOpen() })
+				if final := must(seller.GetSale(sale.ID)); final.IsPaid == hasFailedCode {
+					t.Errorf("the sale has the notice %+v", seller.GetOverview().DescribeSale(final))
+				}
 			})
 		})
 	}

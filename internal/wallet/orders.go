@@ -97,9 +97,12 @@ func (s *Session) CheckRecipients(order Order) error {
 
 // IsUnpaid reports whether row is proven not to have reached its recipient, in this payment or under its payout.
 func IsUnpaid(row client.Row) bool {
-	isPaidOtherwise := IsAlreadyPaid(row) || isMismatch(row.Reason) || row.Reason == client.ReasonKeyMayBeForgotten
+	isPaidOtherwise := IsAlreadyPaid(row) || isMismatch(row.Reason) || IsForgotten(row)
 	return row.Status == client.StatusCancelled || row.Status == client.StatusRejected && !isPaidOtherwise
 }
+
+// IsForgotten reports whether the ledger refused row because it may have forgotten its ID.
+func IsForgotten(row client.Row) bool { return row.Reason == client.ReasonKeyMayBeForgotten }
 
 // isMismatch reports whether the row's ID or payout has paid another amount.
 func isMismatch(reason client.Reason) bool {
@@ -124,8 +127,10 @@ func getOutcomeTime(payment client.Payment) time.Time {
 func (s *Session) Pay(order Order) (client.Payment, error) {
 	s.orderMutex.Lock()
 	defer s.orderMutex.Unlock()
-	if repeat := s.FindRepeat(order); repeat != nil && order.MayBeRerun {
-		return client.Payment{}, NewError(KindRepeatedPayment, "error.repeated_payment", FormatTime(repeat.CreatedAt), QuoteText(repeat.Key))
+	if order.MayBeRerun {
+		if repeat := s.FindRepeat(order); repeat != nil {
+			return client.Payment{}, NewError(KindRepeatedPayment, "error.repeated_payment", FormatTime(repeat.CreatedAt), QuoteText(repeat.Key))
+		}
 	}
 	return s.payLocked(order)
 }
@@ -142,7 +147,7 @@ func (s *Session) PayReviewed(order Order, confirmedKey string) (client.Payment,
 }
 
 func (s *Session) payLocked(order Order) (client.Payment, error) {
-	if err := cmp.Or(s.checkStopped(ActionPay), s.CheckRecipients(order)); err != nil {
+	if err := cmp.Or(getStopError(s.Client.GetHealth()), s.CheckRecipients(order)); err != nil {
 		return client.Payment{}, err
 	}
 	if retry, found := s.findSaleRetry(order); found {
@@ -155,13 +160,16 @@ func (s *Session) payLocked(order Order) (client.Payment, error) {
 			return client.Payment{}, err
 		}
 	}
+	if len(s.getLaterKeys()) > 0 {
+		defer s.loadLaterKeys()
+	}
 	switch plan := s.PlanRetry(order); {
+	case plan != nil:
+		return s.retryOrder(order, plan)
 	case order.IsCarried:
 		return s.Client.SignCode(order.convert(), order.SaleID)
 	case order.SaleID != "":
 		return s.paySaleDirectly(order)
-	case plan != nil:
-		return s.retryOrder(order, plan)
 	}
 	payment, err := s.Client.Pay(order.convert())
 	if errors.Is(err, client.ErrKeyReused) && order.IsList && order.Revision == "" {
@@ -178,19 +186,6 @@ func (s *Session) FindPayment(order Order) (client.Payment, error) {
 		return retry, nil
 	}
 	return s.Client.GetPayment(order.GetKey())
-}
-
-// findSaleRetry returns the payment with which version 0.3.0 or earlier retried the sale of order, if it may have paid.
-func (s *Session) findSaleRetry(order Order) (_ client.Payment, found bool) {
-	if order.SaleID == "" {
-		return client.Payment{}, false
-	}
-	for key := order.GetKey(); ; {
-		key = "retry-" + strings.ToLower(computeCodeDigest(key)[:16])
-		if retry, err := s.Client.GetPayment(key); err != nil || MayHavePaid(retry) {
-			return retry, err == nil && order.Matches(retry)
-		}
-	}
 }
 
 // lacksSignal is false for a client that has stopped, whose own error names the cause.

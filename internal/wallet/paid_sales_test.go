@@ -350,14 +350,13 @@ func TestSaleWithAVoidCodeAcceptsTheDirectPayment(t *testing.T) {
 				n.ConfirmPayment(original, "earlier", 2, 1)
 				requireNoError(t, original.Close())
 				config.Store = new(client.MemoryStore)
-				backup, seller := openSession(t, config, false), openSeller(t, n, 0)
+				backup, seller := openSession(t, config, true), openSeller(t, n, 0)
 				sale := must(seller.CreateSale(5))
 				payment := signSaleCode(backup, sale)
 				if isScanned && collectAndWait(n, seller, sale, payment.Code).Carried.Reason != client.ReasonCodeVoid {
 					t.Fatal("the code is not void")
 				}
-				must(backup.Client.SendDirectly(payment.Key))
-				paidCode := waitForOutcome(n, backup, payment.Key).Code
+				paidCode := payAfterRestore(t, n, sale)
 				waitForIncomingCount(n, seller, 1)
 				sale = must(seller.GetSale(sale.ID))
 				notice := seller.GetOverview().DescribeSale(sale)
@@ -424,7 +423,7 @@ func TestFurtherBuyerWithAVoidCodeCanPayDirectly(t *testing.T) {
 				n.ConfirmPayment(original, "earlier", 2, 1)
 				requireNoError(t, original.Close())
 				config.Store = new(client.MemoryStore)
-				backup, seller := openSession(t, config, false), openSeller(t, n, 0)
+				backup, seller := openSession(t, config, true), openSeller(t, n, 0)
 				sale, expectedCount := must(seller.CreateSale(5)), 1
 				if isFurther {
 					collectAndWait(n, seller, sale, signSaleCode(openSession(t, n.GetPhoneConfig(2), true), sale).Code)
@@ -433,8 +432,7 @@ func TestFurtherBuyerWithAVoidCodeCanPayDirectly(t *testing.T) {
 				payment := signSaleCode(backup, sale)
 				id := must(seller.CollectFromFurtherBuyer(payment.Code)).ID
 				n.WaitUntil("the outcome of the code", func() bool { return !must(seller.GetSale(id)).IsOpen() })
-				must(backup.Client.SendDirectly(payment.Key))
-				paidCode := waitForOutcome(n, backup, payment.Key).Code
+				paidCode := payAfterRestore(t, n, sale)
 				waitForIncomingCount(n, seller, expectedCount)
 				_, err := seller.CloseSale(id, ledger.FormatAccount(0))
 				requireNoError(t, err)
@@ -446,4 +444,15 @@ func TestFurtherBuyerWithAVoidCodeCanPayDirectly(t *testing.T) {
 			})
 		})
 	}
+}
+
+// payAfterRestore restores account 0, as the user of a replaced wallet must, pays sale directly, and returns the code.
+func payAfterRestore(t *testing.T, n *inprocess.Network, sale Sale) string {
+	config := n.GetPhoneConfig(0)
+	config.Credentials.Restored = true
+	restored := openSession(t, config, false)
+	n.QueryBalance(restored.Client.(*client.Client))
+	payment := signSaleCode(restored, sale)
+	waitForOutcome(n, restored, must(restored.SendDirectly(payment.Key)).Key)
+	return payment.Code
 }

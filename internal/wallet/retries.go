@@ -36,7 +36,7 @@ func CanRetry(payment client.Payment) bool {
 
 // IsRetriable reports whether a later attempt with the same rows would try to pay row.
 func IsRetriable(row client.Row) bool {
-	return !row.IsDropped && (IsUnpaid(row) || row.Status == client.StatusHeld)
+	return !row.IsDropped && (IsUnpaid(row) || IsForgotten(row) || row.Status == client.StatusHeld)
 }
 
 // RetryPlan describes the later attempt that an order would start.
@@ -46,17 +46,23 @@ type RetryPlan struct {
 	Unpaid []ledger.Output
 	// CancelledCount and HeldCount count the rows of Unpaid whose account has such a row in Earlier.
 	CancelledCount, HeldCount int
+	// IsForgotten is set if the attempt needs client.Client.ConfirmNewKeys.
+	IsForgotten bool
 	// PayoutID is that of the attempt. An order without one keeps Earlier's, or own money would pay the payout's rows.
 	PayoutID []byte
 }
 
 // PlanRetry returns nil unless order would start a later attempt.
 func (s *Session) PlanRetry(order Order) *RetryPlan {
-	earlier, err := s.Client.GetPayment(order.GetKey())
-	if err != nil || !order.IsRetry || !CanRetry(earlier) || order.Revision != "" && order.Revision != ComputeRevision(earlier) {
+	if !order.IsRetry {
 		return nil
 	}
-	plan := &RetryPlan{Earlier: earlier, PayoutID: order.convert().PayoutID}
+	earlier, err := s.Client.GetPayment(order.GetKey())
+	needsSignal := !earlier.IsCarried || earlier.IsSentDirectly // The attempt would get no code.
+	if err != nil || !CanRetry(earlier) || order.IsCarried && needsSignal || order.Revision != "" && order.Revision != ComputeRevision(earlier) {
+		return nil
+	}
+	plan := &RetryPlan{Earlier: earlier, IsForgotten: slices.ContainsFunc(earlier.Rows, IsForgotten), PayoutID: order.convert().PayoutID}
 	if len(plan.PayoutID) == 0 {
 		plan.PayoutID = earlier.PayoutID
 	}
@@ -104,7 +110,11 @@ func (s *Session) retryOrder(order Order, plan *RetryPlan) (client.Payment, erro
 	case plan.HeldCount > 0 && !order.PaysHeld:
 		return client.Payment{}, NewError(KindHeldRows, "error.held_rows", plan.HeldCount, name)
 	}
-	return s.Client.Retry(converted)
+	payment, err := s.Client.Retry(converted)
+	if err == nil && payment.Code != "" && !order.IsCarried {
+		return s.Client.SendDirectly(payment.Key)
+	}
+	return payment, err
 }
 
 // PrepareRetry returns the order for a later attempt of the payment with key, in its present state. replacements
@@ -116,11 +126,13 @@ func (s *Session) PrepareRetry(key string, replacements map[int]ledger.Output) (
 		return Order{}, err
 	case payment.SaleID != "":
 		return Order{}, NewError(KindNothingToRetry, "error.sale_not_retriable")
+	case len(s.getLaterKeys()[key]) > 0:
+		return Order{}, NewError(KindNothingToRetry, "error.rows_replaced")
 	case !CanRetry(payment) || !slices.ContainsFunc(payment.Rows, IsRetriable):
 		return Order{}, NewError(KindNothingToRetry, "error.nothing_to_retry")
 	}
 	order := Order{Key: key, IsList: payment.IsList, PayoutID: payment.PayoutID, IsRetry: true, Revision: ComputeRevision(payment)}
-	order.Payout = s.GetOverview().GetPayoutName(payment)
+	order.Payout, order.IsCarried = s.GetOverview().GetPayoutName(payment), payment.IsCarried && !payment.IsSentDirectly
 	for index, row := range payment.Rows {
 		if IsUnpaid(row) && !row.IsDropped {
 			order.Outputs = append(order.Outputs, cmp.Or(replacements[index], convertOutput(row.Output)))

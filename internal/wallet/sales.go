@@ -302,7 +302,7 @@ func (s *Session) GetSale(id string) (Sale, error) {
 
 // PollSale is GetSale for a caller that waits for the sale. It asks for the incoming payments while IsUndated is set.
 func (s *Session) PollSale(id string) (Sale, error) {
-	if err := s.checkStopped(ActionGetSale); err != nil {
+	if err := s.checkFork(ActionGetSale); err != nil {
 		return Sale{}, err
 	}
 	sale, err := s.GetSale(id)

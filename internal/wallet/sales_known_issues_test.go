@@ -1,13 +1,16 @@
 package wallet
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/lab/knownissue"
+	"github.com/bilvana/mixledger/internal/lab/phonenet"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 )
 
 func TestKnownIssueCodeOfAnotherKeyGetsNoOutcome(t *testing.T) {
@@ -39,7 +42,12 @@ func TestPaymentOfAnUnknownSaleIsNotSaidToBeMissing(t *testing.T) {
 func TestKnownIssueTypedPaymentThatPassesTheSaleMACIsNotAccepted(t *testing.T) {
 	runShop(t, 0, func(s *testShop) {
 		sale := must(s.seller.CreateSale(5))
-		payDirectly(s.Network, s.buyer, "invoice-33675", ledger.Output{Recipient: 1, Amount: 5})
+		buyerSeed, sellerSeed, number := phonenet.GetAccountSeed(0), phonenet.GetAccountSeed(1), 0
+		buyerKey, sellerKey := ed25519.NewKeyFromSeed(buyerSeed[:]), ed25519.NewKeyFromSeed(sellerSeed[:])
+		for !orderbook.IsSaleOf(sellerKey, ledger.OrderID(orderbook.DeriveOrderID(buyerKey, fmt.Sprint("invoice-", number)))) {
+			number++
+		}
+		payDirectly(s.Network, s.buyer, fmt.Sprint("invoice-", number), ledger.Output{Recipient: 1, Amount: 5})
 		s.readIncoming()
 		if incoming := s.seller.Client.ListIncoming(); len(incoming) != 1 || !incoming[0].IsForSale {
 			s.t.Fatalf("the incoming payments are %+v, expected one that passes the MAC", incoming)

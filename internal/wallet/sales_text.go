@@ -56,7 +56,7 @@ func (s Snapshot) DescribeCarried(carried client.Carried) Notice {
 	case !carried.Status.IsFinal():
 		kind := noticeKind{"Carrying", "status.carrying", ToneWaiting}
 		return s.buildNotice(kind, s.translate("carried.open"), s.describeCodeEstimate())
-	case carried.IsQuery:
+	case carried.IsQuery, carried.IsTakeover:
 		return s.buildNotice(noticeKind{"Answered", "status.answered", ToneWaiting}, s.translate("carried.answered"))
 	case carried.IsCancel:
 		return s.buildNotice(noticeKind{"Answered", "status.answered", ToneWaiting}, s.translate("carried.cancel"))
@@ -156,7 +156,9 @@ func (s Snapshot) formatSales() (text string) {
 // FormatCarried returns one line with the status of a code that was scanned outside a sale.
 func (s Snapshot) FormatCarried(carried client.Carried) string {
 	notice, subject := s.DescribeCarried(carried), "Balance query"
-	if !carried.IsQuery {
+	if carried.IsTakeover {
+		subject = "Takeover of " + carried.Sender.String()
+	} else if !carried.IsQuery {
 		subject = fmt.Sprintf("%s from %s to %s", s.FormatAmount(carried.Amount), carried.Sender, carried.Recipient)
 	}
 	return fmt.Sprintf("%s, first scanned on %s. %s\n", subject, FormatTime(carried.CreatedAt), FormatNotice(notice))

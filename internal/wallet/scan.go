@@ -39,7 +39,7 @@ func (s *Session) inspectPaymentCode(text string) (code string, inspected client
 }
 
 func (s *Session) collectCode(id, text string, allowsFurtherBuyer bool) (Sale, error) {
-	if err := s.checkStopped(ActionCollect); err != nil {
+	if err := s.checkFork(ActionCollect); err != nil {
 		return Sale{}, err
 	}
 	code, inspected, err := s.inspectPaymentCode(text)

@@ -29,6 +29,7 @@ type Client interface {
 	ListRetainedPayments() []client.Payment
 	ExportReceipts(key string) ([][]byte, error)
 	RequestIncoming() error
+	RequestIncomingByCode()
 	GetBalance() client.Balance
 	ListIncoming() []client.IncomingPayment
 	GetHealth() client.Health
@@ -74,9 +75,10 @@ type Session struct {
 	// orderMutex makes the checks of an order and its payment one step, and likewise a sale and its one code.
 	orderMutex sync.Mutex
 
-	mutex sync.Mutex
-	store client.Store // nil once closed
-	state localState
+	mutex     sync.Mutex
+	store     client.Store // nil once closed
+	state     localState
+	laterKeys map[string][]string // of Snapshot
 }
 
 // localState is what the wallet program stores beside the client's records.
@@ -115,6 +117,7 @@ func OpenSession(config client.Config, currency amount.Currency) (*Session, erro
 	if session.Client, err = client.Open(config); err != nil {
 		return nil, err
 	}
+	session.loadLaterKeys()
 	if err := session.loadSales(); err != nil {
 		return nil, errors.Join(err, session.Client.Close())
 	}
@@ -192,6 +195,8 @@ type Snapshot struct {
 	HasCodeQueue bool `json:"code_queue,omitempty"`
 	// MayHaveUnfundedPayouts is set if a payout's rows may have debited this account.
 	MayHaveUnfundedPayouts bool `json:"unfunded_payouts,omitempty"`
+	// LaterKeys holds, by a payment's key, those of the payments with which version 0.4.0 or earlier retried or corrected it.
+	LaterKeys map[string][]string `json:"later_keys,omitempty"`
 }
 
 // GetSnapshot returns the wallet's current state.
@@ -206,6 +211,6 @@ func (s *Session) GetOverview() Snapshot {
 	return Snapshot{
 		Account: ledger.FormatAccount(s.Account), Currency: s.Currency, TokenExpiry: s.TokenExpiry, IsOffline: s.IsOffline,
 		Balance: s.Client.GetBalance(), Health: s.Client.GetHealth(), PayoutNames: s.getState().PayoutNames,
-		HasCodeQueue: s.hasCodeQueue(), MayHaveUnfundedPayouts: s.mayHaveUnfundedPayouts,
+		HasCodeQueue: s.hasCodeQueue(), MayHaveUnfundedPayouts: s.mayHaveUnfundedPayouts, LaterKeys: s.getLaterKeys(),
 	}
 }

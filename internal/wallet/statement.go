@@ -48,20 +48,9 @@ func (s Snapshot) DescribeIncoming(incoming client.IncomingPayment) string {
 // SignQueryCode returns the query that starts a balance check through another phone. A page of history that the wallet
 // waits for comes first. ScanResult.NextQuery continues the check.
 func (s *Session) SignQueryCode() (string, error) {
-	if err := s.RequestIncomingByCode(); err != nil {
-		return "", err
-	}
+	s.Client.RequestIncomingByCode()
 	if code, err := s.Client.SignHistoryCode(); code != "" || err != nil {
 		return code, err
 	}
 	return s.Client.SignBalanceCode()
-}
-
-// RequestIncomingByCode makes the next balance check through another phone continue with the incoming payments. It does
-// nothing in a wallet that may connect: a pending query would leave at the reconnection, and identify the phone.
-func (s *Session) RequestIncomingByCode() error {
-	if !s.IsOffline {
-		return nil
-	}
-	return s.Client.RequestIncoming()
 }

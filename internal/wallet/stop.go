@@ -31,12 +31,10 @@ func (s Snapshot) DescribeStop() string {
 	return ""
 }
 
-// checkStopped returns an error if the wallet has met a fork or is replaced, and must refuse action.
-func (s *Session) checkStopped(action Action) error {
-	switch health := s.Client.GetHealth(); {
-	case slices.Contains(actionsAfterFork, action):
-	case health.IsForked, health.IsReplaced && action != ActionGetPayment:
-		return getStopError(health)
+// checkFork returns client.ErrFork if the wallet has met a fork and must refuse action.
+func (s *Session) checkFork(action Action) error {
+	if !slices.Contains(actionsAfterFork, action) && s.Client.GetHealth().IsForked {
+		return client.ErrFork
 	}
 	return nil
 }

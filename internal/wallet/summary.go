@@ -3,6 +3,7 @@ package wallet
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/bilvana/mixledger/client"
@@ -236,7 +237,11 @@ func (s Snapshot) describeFinalPayment(summary Summary, tally rowTally) Notice {
 	} else if len(summary.PayoutID) > 0 && tally.paidCount > 0 {
 		addSentence("detail.from_payout")
 	}
-	if summary.CancelRequested && summary.Status == client.StatusConfirmed {
+	if keys := s.LaterKeys[summary.Key]; len(keys) > 0 && !summary.IsSettled {
+		kind.headlineKey, kind.tone = "status.may_be_paid", ToneWarning
+		addSentence("detail.later_payments", strings.Join(keys, ", "))
+	}
+	if summary.CancelRequested && tally.paidCount > 0 {
 		addSentence("detail.cancelled_late")
 	}
 	return s.buildNotice(kind, sentences...)
@@ -270,7 +275,7 @@ func (s Snapshot) DescribeRow(row client.Row) Notice {
 		kind, detail = noticeAlreadyPaid, ""
 	case isMismatch(row.Reason):
 		kind = noticeOtherAmount
-	case row.Reason == client.ReasonKeyMayBeForgotten:
+	case IsForgotten(row):
 		kind = noticeForgotten
 	}
 	if row.IsDropped {

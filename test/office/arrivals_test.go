@@ -63,4 +63,20 @@ func TestEndToEndSalePageMovesMoneyOnlyWhenAsked(t *testing.T) {
 	shop.waitForValue(`!document.querySelector("#other-arrivals") && "accepted"`)
 	shop.waitForText("further-accepted", "You accepted it", "From "+otherAccount)
 	requireText(t, m.runCommand("wallet balance --wallet buyer"), "983.00 XTS")
+
+	// A buyer has scanned a request, and pays it when the next one is on the screen.
+	shop.startSale("4")
+	request := shop.waitForValue(`document.querySelector("#code")?.value`)
+	shop.startSale("5")
+	m.runCommand("wallet pay %s --direct --wallet other", request)
+	shop.waitForText("earlier-request", "Do not ask them to pay again", "4.00 XTS", "Not paid yet")
+	shop.tapTwice(".unaccepted button")
+	shop.waitForText("earlier-request-accepted", "Another sale is paid")
+
+	shop.tapTwice("#home")
+	shop.tapTwice("#pay")
+	shop.tapTwice("#paste summary")
+	shop.typeText("code", m.runCommand("wallet pay %s 2 --carry --wallet buyer", otherAccount))
+	shop.tapTwice("#continue")
+	shop.waitForText("code-under-pay", "Send this payment?", "Nothing is sent yet")
 }

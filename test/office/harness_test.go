@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/lab/devnet"
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -186,13 +187,18 @@ func (m *machine) startWallet(name string) (command *exec.Cmd, url string) {
 
 // createFundedWallet makes a wallet for an opening account and returns its account number.
 func (m *machine) createFundedWallet(name string, account uint32) string {
-	credentials, credentialsError := m.cluster.Network.IssueCredentials(account)
-	genesisData, readError := os.ReadFile(m.cluster.GenesisPath)
-	requireNoError(m.t, errors.Join(credentialsError, readError))
+	credentials, err := m.cluster.Network.IssueCredentials(account)
+	requireNoError(m.t, err)
+	m.createWalletWith(name, credentials)
+	return ledger.FormatAccount(account)
+}
+
+func (m *machine) createWalletWith(name string, credentials client.Credentials) {
+	genesisData, err := os.ReadFile(m.cluster.GenesisPath)
+	requireNoError(m.t, err)
 	created, err := wallet.Create(filepath.Join(m.directory, name), genesisData, passphrase, credentials)
 	requireNoError(m.t, err)
 	requireNoError(m.t, created.Close())
-	return ledger.FormatAccount(account)
 }
 
 func (m *machine) writeFile(name, contents string) string {

@@ -6,7 +6,6 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/lab/inprocess"
@@ -130,13 +129,11 @@ func TestStoredHeldPaymentIsNeverCalledUnpaidOrSentUnasked(t *testing.T) {
 func TestRestoredWalletTakesOverAndTheReplacedOneSaysSo(t *testing.T) {
 	t.Parallel()
 	inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
-		config := n.GetPhoneConfig(0)
-		config.Credentials.Restored, config.Store = true, new(client.MemoryStore)
-		replaced, restored := openPage(t, n.GetPhoneConfig(0)), openPage(t, config)
-		restored.waitForText(n, "Check my money")
+		replaced, carrier := openPage(t, n.GetPhoneConfig(0)), openPage(t, n.GetPhoneConfig(1))
+		restored := openRestoredPage(t, n, carrier)
 		restored.openPath("", "Stop the earlier phone now")
 		restored.submitForm("take-over", nil, nil)
-		time.Sleep(time.Minute) // The clock is simulated.
+		carrier.carryQuery(n, restored, "scan?expect=receipt")
 		if restored.openPath(""); restored.hasText("earlier phone") {
 			t.Errorf("the takeover has not ended:\n%s", restored.body)
 		}

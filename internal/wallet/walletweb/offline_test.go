@@ -17,6 +17,16 @@ func (p *testPage) carryQuery(n *inprocess.Network, owner *testPage, scanPath st
 	owner.pasteCode(scanPath, p.getCode(), expected...)
 }
 
+// openRestoredPage restores account 0 on a phone without signal, and has carrier carry its balance check.
+func openRestoredPage(t *testing.T, n *inprocess.Network, carrier *testPage) *testPage {
+	config := n.GetPhoneConfig(0)
+	config.Offline, config.Credentials.Restored = true, true
+	restored := openPage(t, config)
+	restored.submitForm("balance-code", nil, nil)
+	carrier.carryQuery(n, restored, "scan?expect=receipt")
+	return restored
+}
+
 func TestOfflineHistoryAddsUpToTheBalance(t *testing.T) {
 	t.Parallel()
 	inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
@@ -60,8 +70,10 @@ func TestVoidCodeIsReplacedWithinItsSale(t *testing.T) {
 		n.ConfirmPayment(n.OpenPhone(0), "from the other copy", 2, 1)
 		seller.pasteCode(scanPath, code)
 		seller.waitForText(n, "let them scan the receipt")
-		buyer.pasteCode("scan", seller.getCode(), "Show this to the seller")
-		seller.pasteCode(scanPath, buyer.getCode(), "Keep the goods until")
+		buyer.pasteCode("scan", seller.getCode(), "Another phone")
+
+		restored := openRestoredPage(t, n, seller)
+		seller.pasteCode(scanPath, restored.signCode(request), "Keep the goods until")
 		seller.openPath(salePath)
 		seller.waitForText(n, greenStatus)
 	})

@@ -177,9 +177,9 @@ func (s *Server) showReview(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	view.Rows, view.PaidCount = selectRowPage(request, outputs), len(order.Outputs)-len(outputs)
-	view.CanBeCode = len(outputs) == 1 && !view.UsesPayout && !order.IsList && !order.IsRetry
+	view.CanBeCode = len(outputs) == 1 && !view.UsesPayout && !order.IsList && (!order.IsRetry || order.IsCarried)
 	view.RepeatsLatestList = errors.Is(stored.Err, client.ErrRepeatsLatestList)
-	view.MayBeForgotten = errors.Is(stored.Err, client.ErrKeyMayBeForgotten)
+	view.MayBeForgotten = errors.Is(stored.Err, client.ErrKeyMayBeForgotten) || view.Retry != nil && view.Retry.IsForgotten
 	for _, output := range outputs {
 		view.Total += output.Amount
 	}

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/lab/inprocess"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
@@ -19,10 +20,8 @@ func (p *testPage) requireNoGreen() {
 func TestCodeOfASecondBuyerDoesNotShowTheFirstOnesPayment(t *testing.T) {
 	t.Parallel()
 	inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
-		n.ConfirmPayment(n.OpenPhone(2), "everything", 3, inprocess.OpeningBalance)
-		seller, second := openPage(t, n.GetPhoneConfig(1)), openOfflinePage(t, n, 2)
-		second.submitForm("balance-code", nil, nil)
-		seller.carryQuery(n, second, "scan?expect=receipt")
+		seller, second := openPage(t, n.GetPhoneConfig(1)), openPage(t, n.GetPhoneConfig(2))
+		n.ConfirmPayment(second.session.Client.(*client.Client), "everything", 3, inprocess.OpeningBalance)
 		request, _, scanPath := seller.startSale("2")
 		code := second.signCode(request)
 		seller.pasteCode(scanPath, openOfflinePage(t, n, 0).signCode(request))
