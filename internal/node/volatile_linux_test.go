@@ -59,6 +59,7 @@ func TestOverlayIsVolatileOnlyIfItsUpperLayerIs(t *testing.T) {
 		layer, merged := createDirectory("layer"), createDirectory("merged")
 		if upperType != "disk" {
 			requireFixtureStep(t, "mount", unix.Mount(upperType, layer, upperType, 0, ""))
+			t.Cleanup(func() { _ = unix.Unmount(layer, unix.MNT_DETACH) }) // It is still mounted only after a skip or a failure.
 		}
 		options := "lowerdir=" + createDirectory("lower") + ",upperdir=" + createDirectory("layer/upper") + ",workdir=" + createDirectory("layer/work")
 		if err := unix.Mount("overlay", merged, "overlay", 0, options); err != nil {
