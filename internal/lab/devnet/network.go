@@ -107,6 +107,9 @@ func Load(directory string) (*Network, error) {
 	return n, nil
 }
 
+// GetIssuer returns the issuer of the network's device tokens.
+func (n *Network) GetIssuer() *token.Issuer { return n.issuer }
+
 // GetRoleKeyPath returns the key file of "registrar", "approver-1", "approver-2", "payer",
 // "auditor" or "token-authority".
 func (n *Network) GetRoleKeyPath(role string) string {

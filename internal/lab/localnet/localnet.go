@@ -13,6 +13,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/lab/devnet"
 	"github.com/bilvana/mixledger/internal/lab/process"
@@ -22,7 +24,7 @@ import (
 )
 
 const (
-	// Passphrase unlocks every wallet of a local network.
+	// Passphrase unlocks every wallet of a local network and its console's records, and is the password of every user.
 	Passphrase = "localnet"
 
 	initialBalance = 100_000_000
@@ -61,14 +63,22 @@ func Run(ctx context.Context, options Options, output io.Writer) error {
 	if err := cluster.WaitUntilReady(readyContext); err != nil {
 		return err
 	}
-	_, _ = io.WriteString(output, describeCluster(cluster, options.Directory))
-	for process.SleepUntil(ctx, time.Now().Add(time.Second)) {
-		if err := cluster.TakeCrash(); err != nil {
-			printLine(output, "%v", err)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		consoleText, err := startConsole(ctx, group, cluster, options.Directory)
+		if err != nil {
+			return err
 		}
-	}
-	printLine(output, "Stopping. Run the command again to continue this chain.")
-	return nil
+		_, _ = io.WriteString(output, describeCluster(cluster, options.Directory, consoleText))
+		for process.SleepUntil(ctx, time.Now().Add(time.Second)) {
+			if err := cluster.TakeCrash(); err != nil {
+				printLine(output, "%v", err)
+			}
+		}
+		printLine(output, "Stopping. Run the command again to continue this chain.")
+		return nil
+	})
+	return group.Wait()
 }
 
 func printLine(output io.Writer, format string, arguments ...any) {
@@ -130,12 +140,15 @@ func createWallets(cluster *devnet.Cluster, directory string) error {
 	return nil
 }
 
-func describeCluster(cluster *devnet.Cluster, directory string) string {
-	var text strings.Builder
-	var apiAddresses []string
+func listAPIAddresses(cluster *devnet.Cluster) (addresses []string) {
 	for _, validator := range cluster.Validators[:min(len(cluster.Validators), maxListedAPIs)] {
-		apiAddresses = append(apiAddresses, validator.APIAddress)
+		addresses = append(addresses, validator.APIAddress)
 	}
+	return addresses
+}
+
+func describeCluster(cluster *devnet.Cluster, directory, consoleText string) string {
+	var text strings.Builder
 	printLine(&text, "\n%d validators are ready.", len(cluster.Validators))
 	printLine(&text, "  status of the first  http://%s/", cluster.Validators[0].AdminAddress)
 	printLine(&text, "  logs                 %s", filepath.Dir(cluster.Validators[0].LogPath))
@@ -145,9 +158,10 @@ func describeCluster(cluster *devnet.Cluster, directory string) string {
 	for account := range allocation {
 		printLine(&text, "  account %-8s %s", ledger.FormatAccount(uint32(account)), GetWalletDirectory(directory, account))
 	}
+	text.WriteString(consoleText)
 	printLine(&text, "\nIn another terminal:")
 	printLine(&text, "  export MIXLEDGER_GENESIS=%q", cluster.GenesisPath)
-	printLine(&text, "  export MIXLEDGER_API=%s", strings.Join(apiAddresses, ","))
+	printLine(&text, "  export MIXLEDGER_API=%s", strings.Join(listAPIAddresses(cluster), ","))
 	printLine(&text, "  export MIXLEDGER_PASSPHRASE=%s", Passphrase)
 	printLine(&text, "  export MIXLEDGER_WALLET=%q", GetWalletDirectory(directory, 0))
 	printLine(&text, "  mixledger wallet run &")

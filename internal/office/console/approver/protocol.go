@@ -1,0 +1,97 @@
+package approver
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/office"
+)
+
+// An approver's computer calls the console with JSON over HTTP:
+//
+//	GET  /approvals                Inbox
+//	GET  /approvals/ID             Task
+//	POST /approvals/ID             the proposal file, with the caller's approval last
+//	POST /approvals/ID/decline     the reason, as text
+//
+// Each call has the header "Authorization: Approver KEY TIME SIGNATURE".
+
+const (
+	// MaxMessageSize exceeds a correction of payout.MaxRowCount rows.
+	MaxMessageSize = 256 << 20
+
+	authorizationFormat = "Approver %x %d %x"
+	maxClockDifference  = 5 * time.Minute
+)
+
+// Entry describes a request in the console's words, which nobody signs.
+type Entry struct {
+	ID            int64  `json:"id"`
+	Time          int64  `json:"time"`
+	Title         string `json:"title"`
+	Author        string `json:"author"`
+	FirstApprover string `json:"first_approver"`
+}
+
+// Inbox lists the requests that lack a signature.
+type Inbox struct {
+	// Name is the caller's.
+	Name    string  `json:"name"`
+	Entries []Entry `json:"entries"`
+}
+
+// Task is what the console asks an approver to sign.
+type Task struct {
+	Entry
+	// Proposal is the proposal file, once it has the first approval.
+	Proposal []byte `json:"proposal,omitempty"`
+	// Action is set otherwise. It lacks what the first approver reads from the ledger: the approval that a correction
+	// replaces, the refund of a reversal, and the current key of an account.
+	Action       office.Action `json:"action,omitzero"`
+	IsCorrection bool          `json:"is_correction"`
+}
+
+// IsCompletion reports whether signed is what an approver's computer makes of the Task.Action requested.
+func IsCompletion(requested, signed office.Action) bool {
+	switch {
+	case requested.Kind == ledger.KindReplaceKey && len(signed.Keys) == 2:
+		requested.Keys = slices.Concat(signed.Keys[:1], requested.Keys)
+	case requested.Kind == ledger.KindReversePayout:
+		requested.Outputs = signed.Outputs
+	case signed.Replaces != nil:
+		requested.Account = signed.Account
+	}
+	return requested.Kind == signed.Kind && requested.Equal(signed)
+}
+
+// computeCallDigest has its own domain, so that the signature of a call is never that of a transaction.
+func computeCallDigest(chainID chain.Hash, request *http.Request, seconds int64) []byte {
+	digest := chain.ComputeHash("console call", fmt.Appendf(chainID[:], "%d %s %s", seconds, request.Method, request.URL.Path))
+	return digest[:]
+}
+
+// SignCall adds the Authorization header of key to request.
+func SignCall(chainID chain.Hash, key ed25519.PrivateKey, request *http.Request) {
+	now := time.Now().Unix()
+	request.Header.Set("Authorization", fmt.Sprintf(authorizationFormat, key.Public(), now, ed25519.Sign(key, computeCallDigest(chainID, request, now))))
+}
+
+// VerifyCall returns the key that has signed request.
+func VerifyCall(chainID chain.Hash, request *http.Request) (chain.Key, error) {
+	var key, signature []byte
+	var seconds int64
+	_, err := fmt.Sscanf(request.Header.Get("Authorization"), authorizationFormat, &key, &seconds, &signature)
+	if err != nil || len(key) != ed25519.PublicKeySize || !ed25519.Verify(key, computeCallDigest(chainID, request, seconds), signature) {
+		return chain.Key{}, errors.New("the call is not signed for this console's network")
+	}
+	if difference := time.Since(time.Unix(seconds, 0)).Abs(); difference > maxClockDifference {
+		return chain.Key{}, fmt.Errorf("the clocks of the approver's computer and the console differ by %v, expected at most %v", difference.Round(time.Second), maxClockDifference)
+	}
+	return chain.Key(key), nil
+}

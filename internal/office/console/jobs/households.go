@@ -1,0 +1,94 @@
+package jobs
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/bilvana/mixledger/internal/office"
+	"github.com/bilvana/mixledger/internal/office/console/records"
+	"github.com/bilvana/mixledger/internal/office/enrolment"
+)
+
+// grantBatchSize bounds the work that a crash repeats. Each batch waits for a block.
+const grantBatchSize = 10_000
+
+// grantRequests answers the pending requests of an import or a household. Only a household without an account gets one.
+func (a *attempt) grantRequests(ctx context.Context) error {
+	var grants []records.Grant
+	err := a.store.View(ctx, func(tx *records.Tx) (err error) {
+		if a.Kind == records.JobGrantImport {
+			grants, err = tx.ListGrants(a.TargetID)
+			return err
+		}
+		grant, err := tx.GetGrant(a.TargetID)
+		grants = append(grants, grant)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	byOpensAccount, doneCount := make(map[bool][]records.Grant), len(grants)
+	for _, grant := range grants {
+		if grant.Code == "" && grant.Problem == "" {
+			byOpensAccount[grant.Account == nil], doneCount = append(byOpensAccount[grant.Account == nil], grant), doneCount-1
+		}
+	}
+	reportProgress := a.session.OnProgress
+	a.session.OnProgress = nil
+	for opensAccounts, pending := range byOpensAccount {
+		for batch := range slices.Chunk(pending, grantBatchSize) {
+			reportProgress("Enrolling", doneCount, len(grants))
+			if err := a.grantBatch(ctx, batch, opensAccounts); err != nil {
+				return err
+			}
+			doneCount += len(batch)
+		}
+	}
+	return nil
+}
+
+func (a *attempt) grantBatch(ctx context.Context, grants []records.Grant, opensAccounts bool) error {
+	applicants := make([]office.Applicant, len(grants))
+	for index, grant := range grants {
+		applicants[index].Request = enrolment.Request{AccountKey: [32]byte(grant.AccountKey), Blinded: grant.Blinded}
+	}
+	if err := a.session.GrantRequests(ctx, a.Period.Issuer, applicants, opensAccounts); err != nil {
+		return err
+	}
+	for index, applicant := range applicants {
+		if grant := &grants[index]; applicant.Refusal != nil {
+			grant.Problem = applicant.Refusal.Error()
+		} else {
+			grant.Account, grant.Code = &applicant.Account, applicant.Encode()
+		}
+	}
+	return a.store.Update(ctx, func(tx *records.Tx) error { return tx.AnswerGrants(grants) })
+}
+
+// updateHousehold freezes or unfreezes a household's account if the job says so, and stores whether it is frozen.
+func (a *attempt) updateHousehold(ctx context.Context) error {
+	var household records.Household
+	err := a.store.View(ctx, func(tx *records.Tx) (err error) {
+		household, err = tx.GetHousehold(a.TargetID)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	var result office.Result
+	if a.Kind == records.JobCheckHousehold {
+		err = a.session.Client.WaitForCurrentBlock(ctx)
+	} else {
+		result, err = a.session.SetFrozen(ctx, *household.Account, a.Kind == records.JobFreeze)
+	}
+	if err != nil {
+		return err
+	}
+	info, err := a.session.Client.GetAccount(ctx, *household.Account)
+	if err != nil {
+		return err
+	}
+	household.FrozenBy, household.CheckedAt = info.FrozenBy, info.Block.Time.Unix()
+	return errors.Join(append(result.Rejections, a.store.Update(ctx, func(tx *records.Tx) error { return tx.SetFrozen(household) }))...)
+}

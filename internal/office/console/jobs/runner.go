@@ -1,0 +1,239 @@
+// Package jobs does the console's work on the ledger. A page only stores a job; the Runner executes it, and after a
+// crash executes it again from its start. That repeats nothing, because the ledger executes each step at most once.
+package jobs
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/office"
+	"github.com/bilvana/mixledger/internal/office/api"
+	"github.com/bilvana/mixledger/internal/office/console/records"
+	"github.com/bilvana/mixledger/internal/office/payout"
+)
+
+const (
+	maxConcurrentJobs = 64
+	// attemptTimeout is the longest wait without progress before a job shows an error and starts again.
+	attemptTimeout = time.Minute
+)
+
+// Config holds the network and the keys with which the console acts.
+type Config struct {
+	Genesis      *chain.Genesis
+	APIAddresses []string
+	// Dial is nil except in tests.
+	Dial                   api.DialFunc
+	PayerKey, RegistrarKey ed25519.PrivateKey
+	Period                 office.Period
+}
+
+// CheckKeys refuses a configuration with the key of one of the approvers in roles.
+func (c Config) CheckKeys(roles ledger.RoleTable) error {
+	for _, key := range []chain.Key{office.GetPublicKey(c.PayerKey), office.GetPublicKey(c.RegistrarKey)} {
+		if roles.FindRoles(key)&ledger.RoleApprover != 0 {
+			return fmt.Errorf("key %s is an approver's, and belongs on that approver's own computer; give the console another key", key)
+		}
+	}
+	return nil
+}
+
+// Progress is the state of a running job. Stage is empty before its first report.
+type Progress struct {
+	Stage                 string
+	DoneCount, TotalCount int
+}
+
+// Runner executes the pending jobs of a store.
+type Runner struct {
+	Config
+	store   *records.Store
+	wakeups chan struct{}
+
+	mutex   sync.Mutex
+	running map[int64]Progress // by job ID
+}
+
+// NewRunner returns a runner for store. It stops any interrupted unfreeze. The records may be an old backup, so it queues
+// a check of the office's account and of each payout that they show as incomplete.
+func NewRunner(ctx context.Context, config Config, store *records.Store) (*Runner, error) {
+	runner := &Runner{Config: config, store: store, wakeups: make(chan struct{}, 1), running: make(map[int64]Progress)}
+	return runner, store.Update(ctx, func(tx *records.Tx) error {
+		payouts, err := tx.ListPayouts()
+		for _, record := range payouts {
+			if err == nil && record.Subtotals.Sum(payout.StatusPayable).RowCount > 0 {
+				err = tx.AddCheckJob(records.FormatPayoutSubject(record.ID), records.JobCheckPayout, record.ID)
+			}
+		}
+		_, officeError := tx.AddJob(records.OfficeSubject, records.JobCheckOffice, 0)
+		return errors.Join(err, officeError, tx.BindNetwork(config.Genesis.ID()),
+			tx.FailPendingJobs(records.JobUnfreeze, "the console stopped during the unfreeze, which may have executed"))
+	})
+}
+
+// Wake makes Run look for new jobs.
+func (r *Runner) Wake() {
+	select {
+	case r.wakeups <- struct{}{}:
+	default:
+	}
+}
+
+// GetProgress returns the progress of the job with id.
+func (r *Runner) GetProgress(id int64) Progress {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.running[id]
+}
+
+// Run executes jobs until ctx is done. Those that it interrupts stay pending.
+func (r *Runner) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	for {
+		if err := r.startJobs(ctx, &group); err != nil && ctx.Err() == nil {
+			slog.Error("cannot list the pending jobs", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-r.wakeups:
+		}
+	}
+}
+
+func (r *Runner) startJobs(ctx context.Context, group *sync.WaitGroup) error {
+	// The lock covers the query, so that a job which has just ended is not started again.
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.store.View(ctx, func(tx *records.Tx) error {
+		runnable, err := tx.ListRunnableJobs()
+		for _, job := range runnable {
+			if _, isRunning := r.running[job.ID]; !isRunning && len(r.running) < maxConcurrentJobs {
+				r.running[job.ID] = Progress{}
+				group.Go(func() { r.attemptJob(ctx, job) })
+			}
+		}
+		return err
+	})
+}
+
+// attemptJob executes job once and records the result. A job that stays pending is held back for a block interval.
+func (r *Runner) attemptJob(ctx context.Context, job records.Job) {
+	state, message := records.JobDone, ""
+	if err := r.executeJob(ctx, job); err != nil {
+		state, message = records.JobFailed, err.Error()
+		isTransient := errors.Is(err, api.ErrUnavailable) || errors.Is(err, api.ErrNotCurrent) || errors.Is(err, office.ErrUnconfirmed)
+		// An unfreeze that is signed again could lift a freeze which its user has not seen.
+		if isTransient && job.Kind != records.JobUnfreeze {
+			state = records.JobPending
+		}
+	}
+	err := r.store.Update(ctx, func(tx *records.Tx) error { return tx.SetJobState(job.ID, state, message) })
+	if err != nil && ctx.Err() == nil {
+		slog.Error("cannot store the result of a job", "job", job.ID, "error", err)
+	}
+	if err != nil || state == records.JobPending {
+		select {
+		case <-ctx.Done():
+		case <-time.After(r.Genesis.Parameters.BlockInterval):
+		}
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	delete(r.running, job.ID)
+	r.Wake()
+}
+
+// attempt is one execution of a job, with its own connection to the validators.
+type attempt struct {
+	*Runner
+	records.Job
+	session *office.Office
+}
+
+func (r *Runner) executeJob(ctx context.Context, job records.Job) error {
+	key, execute := r.PayerKey, (*attempt).checkOffice
+	switch job.Kind {
+	case records.JobCheckOffice:
+	case records.JobCheckRequest:
+		execute = (*attempt).checkRequest
+	case records.JobSubmitRequest:
+		execute = (*attempt).submitRequest
+	case records.JobRunPayout:
+		execute = (*attempt).runPayout
+	case records.JobCheckPayout:
+		execute = (*attempt).checkPayout
+	case records.JobGrantImport, records.JobGrantHousehold:
+		key, execute = r.RegistrarKey, (*attempt).grantRequests
+	case records.JobCheckHousehold, records.JobFreeze, records.JobUnfreeze:
+		key, execute = r.RegistrarKey, (*attempt).updateHousehold
+	default:
+		return fmt.Errorf("the job's kind %q is unknown", job.Kind)
+	}
+	session, err := r.connectOffice(ctx, key)
+	if err != nil {
+		return err
+	}
+	defer session.Client.Close()
+	session.OnProgress = func(stage string, doneCount, totalCount int) {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.running[job.ID] = Progress{stage, doneCount, totalCount}
+	}
+	return execute(&attempt{r, job, session}, ctx)
+}
+
+func (r *Runner) connectOffice(ctx context.Context, key ed25519.PrivateKey) (*office.Office, error) {
+	client, err := api.Connect(ctx, r.Genesis, key, r.APIAddresses, r.Dial)
+	if err != nil {
+		return nil, err
+	}
+	proof, err := client.GetRoles(ctx)
+	if err == nil {
+		err = r.CheckKeys(proof.Roles)
+	}
+	if err != nil {
+		client.Close()
+		return nil, err
+	}
+	return &office.Office{Client: client, Key: key, Timeout: attemptTimeout}, nil
+}
+
+// checkOffice stores the balance of the payer key's account, which it opens if there is none.
+func (a *attempt) checkOffice(ctx context.Context) error {
+	statement, err := a.session.Client.GetStatement(ctx, a.PayerKey, nil)
+	if errors.Is(err, api.ErrNoAccount) {
+		if err = a.enrolPayer(ctx); err == nil {
+			statement, err = a.session.Client.GetStatement(ctx, a.PayerKey, nil)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	now, err := a.session.GetTime(ctx)
+	if err != nil {
+		return err
+	}
+	return a.store.Update(ctx, func(tx *records.Tx) error {
+		return tx.SetOffice(records.Office{Account: &statement.Number, Balance: statement.Balance, CheckedAt: now.Unix()})
+	})
+}
+
+func (a *attempt) enrolPayer(ctx context.Context) error {
+	registrar, err := a.connectOffice(ctx, a.RegistrarKey)
+	if err != nil {
+		return err
+	}
+	defer registrar.Client.Close()
+	key := office.GetPublicKey(a.PayerKey)
+	enrolments, err := registrar.EnrolKeys(ctx, []chain.Key{key})
+	return errors.Join(err, enrolments[key].Refusal)
+}

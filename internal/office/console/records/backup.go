@@ -1,0 +1,118 @@
+package records
+
+import (
+	"archive/zip"
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/bilvana/mixledger/internal/storage/vfs"
+)
+
+// A backup is a ZIP archive of the key file and of an encrypted snapshot of the database. The encryption does not
+// authenticate, so the archive's comment is the records key's signature of the snapshot's SHA-256.
+
+// WriteBackup writes a backup to output. The records may be in use.
+func (s *Store) WriteBackup(ctx context.Context, output io.Writer) error {
+	temporaryDirectory, err := os.MkdirTemp(s.directory, "backup-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(temporaryDirectory)
+	snapshotPath := filepath.Join(temporaryDirectory, databaseFileName)
+	uri, err := formatURI(snapshotPath)
+	if err != nil {
+		return err
+	}
+	if _, err := s.database.ExecContext(ctx, `VACUUM INTO ?`, uri+"&hexkey="+s.deriveDatabaseKey()); err != nil {
+		return errors.New(strings.ReplaceAll(err.Error(), s.deriveDatabaseKey(), "KEY")) // SQLite quotes the URI.
+	}
+	archive := zip.NewWriter(output)
+	_, keyError := addFile(archive, filepath.Join(s.directory, keyFileName))
+	digest, snapshotError := addFile(archive, snapshotPath)
+	if err := errors.Join(keyError, snapshotError); err != nil {
+		return err
+	}
+	return errors.Join(archive.SetComment(hex.EncodeToString(ed25519.Sign(s.key, digest))), archive.Close())
+}
+
+func addFile(archive *zip.Writer, path string) (digest []byte, _ error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	entry, err := archive.CreateHeader(&zip.FileHeader{Name: filepath.Base(path), Method: zip.Store})
+	if err != nil {
+		return nil, err
+	}
+	return copyAndHash(entry, file)
+}
+
+func copyAndHash(output io.Writer, input io.Reader) (digest []byte, _ error) {
+	hash := sha256.New()
+	_, err := io.Copy(io.MultiWriter(output, hash), input)
+	return hash.Sum(nil), err
+}
+
+func extractFile(archive *zip.ReadCloser, directory, name string) (digest []byte, _ error) {
+	entry, err := archive.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer entry.Close()
+	err = vfs.ReplaceFile(filepath.Join(directory, name), func(output io.Writer) (err error) {
+		digest, err = copyAndHash(output, entry)
+		return err
+	})
+	return digest, err
+}
+
+// Restore creates directory from the backup at backupPath. It ends the backup's sessions and invitations, and stops its
+// pending jobs, since the office may have decided otherwise since.
+func Restore(ctx context.Context, backupPath, directory, passphrase string) error {
+	if _, err := os.Lstat(directory); err == nil {
+		return fmt.Errorf("%s exists and is never replaced; restore to a new directory", directory)
+	}
+	archive, err := zip.OpenReader(backupPath)
+	if err != nil {
+		return fmt.Errorf("%s is not a backup: %w", backupPath, err)
+	}
+	defer archive.Close()
+	temporaryDirectory, err := os.MkdirTemp(filepath.Dir(filepath.Clean(directory)), ".restore-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(temporaryDirectory)
+	_, keyError := extractFile(archive, temporaryDirectory, keyFileName)
+	digest, snapshotError := extractFile(archive, temporaryDirectory, databaseFileName)
+	if err := errors.Join(keyError, snapshotError); err != nil {
+		return fmt.Errorf("extract %s: %w", backupPath, err)
+	}
+	key, err := readKey(filepath.Join(temporaryDirectory, keyFileName), passphrase)
+	if err != nil {
+		return err
+	}
+	if signature, err := hex.DecodeString(archive.Comment); err != nil || !ed25519.Verify(key.Public().(ed25519.PublicKey), digest, signature) {
+		return fmt.Errorf("%s was modified after it was written", backupPath)
+	}
+	store, err := openDatabase(temporaryDirectory, key)
+	if err != nil {
+		return err
+	}
+	err = store.Update(ctx, func(tx *Tx) error {
+		return errors.Join(tx.execute(`DELETE FROM tokens`), tx.LogEvent("", "restored a backup", filepath.Base(backupPath)),
+			tx.execute(`UPDATE jobs SET state = 'failed', message = 'stopped by the restore of a backup' WHERE state = 'pending'`))
+	})
+	if err = errors.Join(err, store.Close()); err != nil {
+		return err
+	}
+	return os.Rename(temporaryDirectory, directory)
+}

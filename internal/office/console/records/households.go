@@ -1,0 +1,102 @@
+package records
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"golang.org/x/text/cases"
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/office/payout"
+)
+
+// Household links the beneficiary system's reference and a name to an account.
+type Household struct {
+	ID              int64
+	Reference, Name string
+	// Account is nil until the ledger has opened one.
+	Account *uint32
+	// FrozenBy is the role that had frozen the account at CheckedAt, or 0.
+	FrozenBy  ledger.RoleSet
+	CheckedAt int64
+}
+
+const (
+	householdColumns = `id, reference, name, account, frozen_by, checked_at`
+	selectHousehold  = `SELECT ` + householdColumns + ` FROM households `
+)
+
+func (h *Household) listFields() []any {
+	return []any{&h.ID, &h.Reference, &h.Name, &h.Account, &h.FrozenBy, &h.CheckedAt}
+}
+
+func foldText(text string) string {
+	return cases.Fold().String(norm.NFKC.String(strings.Join(strings.Fields(text), " ")))
+}
+
+// GetHousehold returns the household with id.
+func (t *Tx) GetHousehold(id int64) (Household, error) {
+	return queryRow(t, (*Household).listFields, selectHousehold+`WHERE id = ?`, id)
+}
+
+// CountHouseholds returns the number of households that have an account.
+func (t *Tx) CountHouseholds() (int, error) {
+	return queryValue[int](t, `SELECT count(account) FROM households`)
+}
+
+// SearchHouseholds returns at most count households that have account, which may be nil, or whose reference or name
+// contains text. Exact matches come first.
+func (t *Tx) SearchHouseholds(text string, account *uint32, count int) ([]Household, error) {
+	return queryRows(t, (*Household).listFields, selectHousehold+`WHERE account = ?1 OR normalized_reference = ?3 OR instr(search_text, ?2)
+		ORDER BY (account = ?1) IS TRUE OR normalized_reference = ?3 DESC, id LIMIT ?4`, account, foldText(text), payout.NormalizeReference(text), count)
+}
+
+// ListReferences returns the reference of each account that belongs to a household.
+func (t *Tx) ListReferences() (map[uint32]string, error) {
+	households, err := queryRows(t, func(h *Household) []any { return []any{&h.Account, &h.Reference} },
+		`SELECT account, reference FROM households WHERE account IS NOT NULL`)
+	references := make(map[uint32]string, len(households))
+	for _, household := range households {
+		references[*household.Account] = household.Reference
+	}
+	return references, err
+}
+
+// SetFrozen stores the FrozenBy and CheckedAt of household.
+func (t *Tx) SetFrozen(household Household) error {
+	return t.execute(`UPDATE households SET frozen_by = ?, checked_at = ? WHERE id = ?`, household.FrozenBy, household.CheckedAt, household.ID)
+}
+
+// SaveHouseholds adds the households that are new, and sets the ID of each. A known reference must come with the
+// same name and, if any, account. The result holds the reason for refusing a household at its index.
+func (t *Tx) SaveHouseholds(households []*Household) (refusals map[int]error, _ error) {
+	insert, insertError := t.tx.Prepare(`INSERT OR IGNORE INTO households (reference, normalized_reference, name, search_text, account) VALUES (?, ?, ?, ?, ?)`)
+	find, findError := t.tx.Prepare(selectHousehold + `WHERE normalized_reference = ?`)
+	if err := errors.Join(insertError, findError); err != nil {
+		return nil, err
+	}
+	defer insert.Close()
+	defer find.Close()
+	refusals = make(map[int]error)
+	for index, household := range households {
+		normalized := payout.NormalizeReference(household.Reference)
+		if _, err := insert.Exec(household.Reference, normalized, household.Name, foldText(household.Reference+" "+household.Name), household.Account); err != nil {
+			return nil, err
+		}
+		var stored Household
+		switch err := find.QueryRow(normalized).Scan(stored.listFields()...); {
+		case errors.Is(err, ErrNotFound):
+			refusals[index] = fmt.Errorf("account %s belongs to another household", ledger.FormatAccount(*household.Account))
+		case err != nil:
+			return nil, err
+		case foldText(stored.Name) != foldText(household.Name):
+			refusals[index] = fmt.Errorf("household %s is enrolled under another name", household.Reference)
+		case household.Account != nil && (stored.Account == nil || *stored.Account != *household.Account):
+			refusals[index] = fmt.Errorf("household %s is enrolled without the account %s", household.Reference, ledger.FormatAccount(*household.Account))
+		}
+		household.ID = stored.ID
+	}
+	return refusals, nil
+}

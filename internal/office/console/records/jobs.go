@@ -1,0 +1,109 @@
+package records
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Subject is the path of the page on which a job or a request is shown. The jobs of one subject run in order.
+type Subject string
+
+// OfficeSubject is that of the account that funds payouts.
+const OfficeSubject Subject = "/funds"
+
+// FormatPayoutSubject returns the subject of the payout with id.
+func FormatPayoutSubject(id int64) Subject { return Subject(fmt.Sprint("/payouts/", id)) }
+
+// FormatHouseholdSubject returns the subject of the household with id.
+func FormatHouseholdSubject(id int64) Subject { return Subject(fmt.Sprint("/households/", id)) }
+
+// FormatImportSubject returns the subject of the import with id.
+func FormatImportSubject(id int64) Subject { return Subject(fmt.Sprint("/imports/", id)) }
+
+// JobKind says what a job does on the ledger.
+type JobKind string
+
+// The kinds, and what Job.TargetID identifies.
+const (
+	JobCheckOffice    JobKind = "check-office"
+	JobCheckRequest   JobKind = "check-request"   // a request
+	JobSubmitRequest  JobKind = "submit-request"  // a request
+	JobRunPayout      JobKind = "run-payout"      // a payout
+	JobCheckPayout    JobKind = "check-payout"    // a payout
+	JobGrantImport    JobKind = "grant-import"    // an import
+	JobGrantHousehold JobKind = "grant-household" // a household, like the following
+	JobCheckHousehold JobKind = "check-household"
+	JobFreeze         JobKind = "freeze"
+	JobUnfreeze       JobKind = "unfreeze"
+)
+
+// JobState is the progress of a job.
+type JobState string
+
+// The states. A pending job is resumed after a restart.
+const (
+	JobPending JobState = "pending"
+	JobDone    JobState = "done"
+	JobFailed  JobState = "failed"
+)
+
+// Job is work on the ledger that a user has asked for.
+type Job struct {
+	ID       int64
+	Subject  Subject
+	Kind     JobKind
+	TargetID int64
+	State    JobState
+	// Message is the error of the latest attempt.
+	Message string
+}
+
+const selectJob = `SELECT id, subject, kind, target_id, state, message FROM jobs `
+
+func (j *Job) listFields() []any {
+	return []any{&j.ID, &j.Subject, &j.Kind, &j.TargetID, &j.State, &j.Message}
+}
+
+// AddJob returns the ID of a new pending job.
+func (t *Tx) AddJob(subject Subject, kind JobKind, targetID int64) (int64, error) {
+	return queryValue[int64](t, `INSERT INTO jobs (subject, kind, target_id) VALUES (?, ?, ?) RETURNING id`, subject, kind, targetID)
+}
+
+// AddCheckJob is AddJob for a check that no user waits for. It does nothing if the latest job of subject has failed,
+// since the page shows only that job.
+func (t *Tx) AddCheckJob(subject Subject, kind JobKind, targetID int64) error {
+	latest, err := t.GetLatestJob(subject)
+	if err == nil && latest.State != JobFailed {
+		_, err = t.AddJob(subject, kind, targetID)
+	}
+	return err
+}
+
+// GetJob returns the job with id.
+func (t *Tx) GetJob(id int64) (Job, error) {
+	return queryRow(t, (*Job).listFields, selectJob+`WHERE id = ?`, id)
+}
+
+// GetLatestJob returns the first pending job of subject, or else its last job, or else a zero Job.
+func (t *Tx) GetLatestJob(subject Subject) (Job, error) {
+	job, err := queryRow(t, (*Job).listFields, selectJob+`WHERE subject = ? ORDER BY state != 'pending', iif(state = 'pending', id, -id) LIMIT 1`, subject)
+	if errors.Is(err, ErrNotFound) {
+		return Job{}, nil
+	}
+	return job, err
+}
+
+// ListRunnableJobs returns the first pending job of each subject.
+func (t *Tx) ListRunnableJobs() ([]Job, error) {
+	return queryRows(t, (*Job).listFields, selectJob+`WHERE id IN (SELECT min(id) FROM jobs WHERE state = 'pending' GROUP BY subject) ORDER BY id`)
+}
+
+// SetJobState records the result of an attempt.
+func (t *Tx) SetJobState(id int64, state JobState, message string) error {
+	return t.execute(`UPDATE jobs SET state = ?, message = ? WHERE id = ?`, state, message, id)
+}
+
+// FailPendingJobs stops the pending jobs of kind with message.
+func (t *Tx) FailPendingJobs(kind JobKind, message string) error {
+	return t.execute(`UPDATE jobs SET state = 'failed', message = ? WHERE state = 'pending' AND kind = ?`, message, kind)
+}

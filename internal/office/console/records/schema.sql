@@ -1,0 +1,121 @@
+-- Schema version 1. Times are Unix seconds, and amounts minor units.
+
+CREATE TABLE office (
+  chain_id TEXT NOT NULL,
+  account INTEGER,
+  balance INTEGER NOT NULL DEFAULT 0,
+  checked_at INTEGER NOT NULL DEFAULT 0
+) STRICT;
+
+CREATE TABLE users (
+  id INTEGER PRIMARY KEY,
+  name TEXT NOT NULL UNIQUE COLLATE NOCASE,
+  roles INTEGER NOT NULL,
+  approver_key TEXT UNIQUE,
+  password BLOB, -- salt, then Argon2id
+  attempt_count INTEGER NOT NULL DEFAULT 0,
+  attempted_at INTEGER NOT NULL DEFAULT 0
+) STRICT;
+
+-- Sessions and invitations, by the SHA-256 of their secret.
+CREATE TABLE tokens (
+  hash BLOB PRIMARY KEY,
+  purpose TEXT NOT NULL,
+  user_id INTEGER NOT NULL REFERENCES users,
+  expires_at INTEGER NOT NULL
+) STRICT;
+
+CREATE TABLE events (
+  id INTEGER PRIMARY KEY,
+  time INTEGER NOT NULL DEFAULT (unixepoch()),
+  user_name TEXT NOT NULL,
+  action TEXT NOT NULL,
+  subject TEXT NOT NULL
+) STRICT;
+
+CREATE TABLE jobs (
+  id INTEGER PRIMARY KEY,
+  subject TEXT NOT NULL,
+  kind TEXT NOT NULL,
+  target_id INTEGER NOT NULL,
+  state TEXT NOT NULL DEFAULT 'pending',
+  message TEXT NOT NULL DEFAULT ''
+) STRICT;
+CREATE INDEX jobs_by_subject ON jobs (subject);
+CREATE INDEX pending_jobs ON jobs (subject) WHERE state = 'pending';
+
+CREATE TABLE households (
+  id INTEGER PRIMARY KEY,
+  reference TEXT NOT NULL,
+  normalized_reference TEXT NOT NULL UNIQUE,
+  name TEXT NOT NULL,
+  search_text TEXT NOT NULL,
+  account INTEGER UNIQUE,
+  frozen_by INTEGER NOT NULL DEFAULT 0,
+  checked_at INTEGER NOT NULL DEFAULT 0
+) STRICT;
+
+CREATE TABLE imports (
+  id INTEGER PRIMARY KEY,
+  time INTEGER NOT NULL DEFAULT (unixepoch()),
+  file_name TEXT NOT NULL,
+  row_count INTEGER NOT NULL
+) STRICT;
+
+-- The latest request code of each household's phone. It is pending while code and problem are empty.
+CREATE TABLE grants (
+  household_id INTEGER PRIMARY KEY REFERENCES households,
+  import_id INTEGER REFERENCES imports,
+  account_key BLOB NOT NULL,
+  blinded BLOB NOT NULL,
+  code TEXT NOT NULL DEFAULT '',
+  problem TEXT NOT NULL DEFAULT ''
+) STRICT;
+CREATE INDEX grants_by_import ON grants (import_id, problem, code = '');
+
+CREATE TABLE payouts (
+  id INTEGER PRIMARY KEY,
+  name TEXT NOT NULL,
+  ledger_id BLOB NOT NULL UNIQUE,
+  is_closed INTEGER NOT NULL DEFAULT 0,
+  subtotals TEXT NOT NULL DEFAULT 'null', -- JSON
+  checked_at INTEGER NOT NULL DEFAULT 0
+) STRICT;
+
+-- The rows that a payout has or had, as of payouts.checked_at.
+CREATE TABLE payout_rows (
+  payout_id INTEGER NOT NULL REFERENCES payouts,
+  account INTEGER NOT NULL,
+  amount INTEGER NOT NULL,
+  number INTEGER NOT NULL,
+  reference TEXT NOT NULL,
+  status TEXT NOT NULL,
+  reason TEXT NOT NULL,
+  PRIMARY KEY (payout_id, account)
+) STRICT, WITHOUT ROWID;
+
+-- What two approvers are asked to sign. The large values are in request_documents, so that lists do not read them.
+CREATE TABLE requests (
+  id INTEGER PRIMARY KEY,
+  time INTEGER NOT NULL DEFAULT (unixepoch()),
+  subject TEXT NOT NULL,
+  title TEXT NOT NULL,
+  author TEXT NOT NULL,
+  state TEXT NOT NULL,
+  message TEXT NOT NULL DEFAULT '',
+  payout_id INTEGER REFERENCES payouts,
+  household_id INTEGER REFERENCES households,
+  first_approver TEXT NOT NULL DEFAULT '',
+  second_approver TEXT NOT NULL DEFAULT ''
+) STRICT;
+CREATE INDEX requests_by_subject ON requests (subject);
+CREATE UNIQUE INDEX open_requests ON requests (subject) WHERE state IN ('draft', 'checking', 'waiting', 'approved');
+
+CREATE TABLE request_documents (
+  request_id INTEGER NOT NULL REFERENCES requests,
+  kind TEXT NOT NULL,
+  json BLOB NOT NULL,
+  PRIMARY KEY (request_id, kind)
+) STRICT;
+
+PRAGMA user_version = 1;

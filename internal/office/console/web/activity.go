@@ -1,0 +1,129 @@
+package web
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/bilvana/mixledger/internal/office/console/page"
+	"github.com/bilvana/mixledger/internal/office/console/records"
+)
+
+// activity is the work on a subject: its latest job and its requests.
+type activity struct {
+	Job      records.Job
+	Requests []records.Request
+	// Open is the request that may still take effect, if there is one.
+	Open *records.Request
+	// Approvers names who can sign.
+	Approvers []string
+	// CanAct reports whether the user may change the subject.
+	CanAct bool
+}
+
+// getSubjectRole returns the role that may change subject.
+func getSubjectRole(subject records.Subject) records.Roles {
+	if strings.HasPrefix(string(subject), "/households/") || strings.HasPrefix(string(subject), "/imports/") {
+		return records.RoleRegistrar
+	}
+	return records.RoleFinance
+}
+
+func (c *call) canAct(subject records.Subject) bool { return c.user.Roles&getSubjectRole(subject) != 0 }
+
+func (c *call) getActivity(tx *records.Tx, subject records.Subject) (activity, error) {
+	job, jobError := tx.GetLatestJob(subject)
+	requests, requestsError := tx.ListRequests(subject)
+	users, usersError := tx.ListUsers()
+	result := activity{Job: job, Requests: requests, CanAct: c.canAct(subject)}
+	if len(requests) > 0 && requests[0].State.IsOpen() {
+		result.Open = &requests[0]
+	}
+	for _, user := range users {
+		if user.ApproverKey != "" && (result.Open == nil || user.Name != result.Open.FirstApprover) {
+			result.Approvers = append(result.Approvers, user.Name)
+		}
+	}
+	return result, errors.Join(jobError, requestsError, usersError)
+}
+
+// startJob runs change, which returns the ID of a job that it has added, and shows that job's progress.
+func (c *call) startJob(change func(*records.Tx) (int64, error)) error {
+	var id int64
+	err := c.update(func(tx *records.Tx) (err error) {
+		id, err = change(tx)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return c.redirect(fmt.Sprint("/jobs/", id))
+}
+
+// addRequest stores request as the user's. It waits for approval unless it has another State.
+func (c *call) addRequest(tx *records.Tx, request records.Request, documents map[records.DocumentKind]any) error {
+	if request.Author = c.user.Name; request.State == "" {
+		request.State = records.RequestWaiting
+	}
+	_, err := tx.AddRequest(request, documents)
+	return errors.Join(err, c.logEvent(tx, "requested", request.Title))
+}
+
+// showJob shows the progress of the jobs of one subject, and then that subject's page.
+func (c *call) showJob() error {
+	return c.view(func(tx *records.Tx) error {
+		job, err := tx.GetJob(c.getID())
+		if err == nil {
+			job, err = tx.GetLatestJob(job.Subject)
+		}
+		switch {
+		case err != nil:
+			return err
+		case !c.canAct(job.Subject) && (getSubjectRole(job.Subject) != records.RoleFinance || c.user.Roles&records.RoleAuditor == 0):
+			return errForbidden
+		case job.State != records.JobPending:
+			return c.redirect(string(job.Subject))
+		}
+		return c.render("job", page.Data{"Title": describeJob(job.Kind), "Job": job, "Progress": c.runner.GetProgress(job.ID), "RefreshSeconds": 1})
+	})
+}
+
+func (c *call) retryJob() error {
+	return c.startJob(func(tx *records.Tx) (int64, error) {
+		job, err := tx.GetJob(c.getID())
+		if err != nil {
+			return 0, err
+		} else if !c.canAct(job.Subject) {
+			return 0, errForbidden
+		}
+		if latest, err := tx.GetLatestJob(job.Subject); err != nil || latest.ID != job.ID || job.State != records.JobFailed {
+			return job.ID, err
+		}
+		return job.ID, errors.Join(tx.SetJobState(job.ID, records.JobPending, ""), c.logEvent(tx, "retried "+string(job.Kind), string(job.Subject)))
+	})
+}
+
+func (c *call) withdrawRequest() error {
+	var request records.Request
+	err := c.update(func(tx *records.Tx) (err error) {
+		if request, err = tx.GetRequest(c.getID()); err != nil {
+			return err
+		} else if !c.canAct(request.Subject) {
+			return errForbidden
+		}
+		job, err := tx.GetLatestJob(request.Subject)
+		withdrawable := []records.RequestState{records.RequestDraft, records.RequestWaiting}
+		if job.State != records.JobPending {
+			withdrawable = append(withdrawable, records.RequestChecking, records.RequestApproved)
+		}
+		if err := errors.Join(err, request.RequireState(withdrawable...)); err != nil {
+			return err
+		}
+		request.State, request.Message = records.RequestWithdrawn, ""
+		return errors.Join(tx.UpdateRequest(request), c.logEvent(tx, "withdrew", request.Title))
+	})
+	if err != nil {
+		return err
+	}
+	return c.redirect(string(request.Subject))
+}

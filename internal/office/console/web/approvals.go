@@ -1,0 +1,160 @@
+package web
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"reflect"
+
+	"github.com/bilvana/mixledger/internal/office"
+	"github.com/bilvana/mixledger/internal/office/console/approver"
+	"github.com/bilvana/mixledger/internal/office/console/records"
+)
+
+const maxReasonSize = 1000
+
+// addApprovalRoutes serves the calls that package approver defines, to the users who have an ApproverKey.
+func (s *Server) addApprovalRoutes(routes *http.ServeMux) {
+	for pattern, handle := range map[string]func(*call) (any, error){
+		"GET /approvals":               (*call).getInbox,
+		"GET /approvals/{id}":          (*call).getTask,
+		"POST /approvals/{id}":         (*call).addApproval,
+		"POST /approvals/{id}/decline": (*call).declineRequest,
+	} {
+		routes.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+			c := &call{Server: s, writer: writer, request: request}
+			if err := c.authenticateApprover(); err != nil {
+				http.Error(writer, err.Error(), http.StatusForbidden)
+			} else if result, err := handle(c); err != nil {
+				http.Error(writer, err.Error(), getStatusCode(err))
+			} else {
+				writer.Header().Set("Content-Type", "application/json")
+				_ = json.NewEncoder(writer).Encode(result) // The caller has gone.
+			}
+		})
+	}
+}
+
+func (c *call) authenticateApprover() error {
+	key, err := approver.VerifyCall(c.runner.Genesis.ID(), c.request)
+	if err != nil {
+		return err
+	}
+	return c.view(func(tx *records.Tx) (err error) {
+		if c.user, err = tx.GetApprover(key.String()); errors.Is(err, records.ErrNotFound) {
+			return fmt.Errorf("no user has the approver's key %s; ask an administrator to add it", key)
+		}
+		return err
+	})
+}
+
+func newEntry(request records.Request) approver.Entry {
+	return approver.Entry{ID: request.ID, Time: request.Time, Title: request.Title, Author: request.Author, FirstApprover: request.FirstApprover}
+}
+
+func (c *call) getInbox() (any, error) {
+	inbox := &approver.Inbox{Name: c.user.Name}
+	return inbox, c.view(func(tx *records.Tx) error {
+		requests, err := tx.ListWaitingRequests()
+		for _, request := range requests {
+			inbox.Entries = append(inbox.Entries, newEntry(request))
+		}
+		return err
+	})
+}
+
+func (c *call) getWaitingRequest(tx *records.Tx) (records.Request, error) {
+	request, err := tx.GetRequest(c.getID())
+	if err != nil {
+		return request, err
+	}
+	return request, request.RequireState(records.RequestWaiting)
+}
+
+func (c *call) getTask() (any, error) {
+	task := new(approver.Task)
+	return task, c.view(func(tx *records.Tx) error {
+		request, err := c.getWaitingRequest(tx)
+		if task.Entry = newEntry(request); err != nil {
+			return err
+		}
+		if request.FirstApprover != "" {
+			return tx.ReadDocument(request.ID, records.DocumentProposal, (*json.RawMessage)(&task.Proposal))
+		}
+		if request.PayoutID != 0 {
+			record, err := tx.GetPayout(request.PayoutID)
+			if task.IsCorrection = record.CheckedAt != 0; err != nil {
+				return err
+			}
+		}
+		return tx.ReadDocument(request.ID, records.DocumentAction, &task.Action)
+	})
+}
+
+// addApproval accepts a proposal of the request's action that extends the stored approvals by the caller's.
+func (c *call) addApproval() (any, error) {
+	data, err := io.ReadAll(http.MaxBytesReader(c.writer, c.request.Body, approver.MaxMessageSize))
+	if err != nil {
+		return nil, err
+	}
+	proposal, err := office.DecodeProposal(c.runner.Genesis, data)
+	if err != nil {
+		return nil, err
+	}
+	earlierCount := len(proposal.Approvals) - 1
+	if proposal.Approvals[earlierCount].Key.String() != c.user.ApproverKey {
+		return nil, errors.New("the proposal's last approval is not the caller's")
+	}
+	var action office.Action
+	if err := c.view(func(tx *records.Tx) error { return tx.ReadDocument(c.getID(), records.DocumentAction, &action) }); err != nil {
+		return nil, err
+	} else if !approver.IsCompletion(action, proposal.Action) {
+		return nil, errors.New("the proposal is not of the requested action")
+	}
+	return nil, c.update(func(tx *records.Tx) error {
+		var stored struct{ Approvals []office.Approval }
+		if err := tx.ReadDocument(c.getID(), records.DocumentProposal, &stored); err != nil {
+			return err
+		}
+		// Equal signatures imply equal contents, since DecodeProposal has verified both.
+		isStored := func(count int) bool {
+			return len(stored.Approvals) >= count && (count == 0 || reflect.DeepEqual(stored.Approvals[:count], proposal.Approvals[:count]))
+		}
+		if isStored(earlierCount + 1) {
+			return nil
+		}
+		request, err := c.getWaitingRequest(tx)
+		if err != nil {
+			return err
+		} else if len(stored.Approvals) != earlierCount || !isStored(earlierCount) {
+			return fmt.Errorf("%s has signed first in the meantime; open the request again, to add the second signature", request.FirstApprover)
+		}
+		switch {
+		case !proposal.IsApproved():
+			request.FirstApprover = c.user.Name
+		case request.FirstApprover == c.user.Name:
+			return errors.New("you have signed this request with another key; the two approvers must differ")
+		default:
+			request.SecondApprover, request.State = c.user.Name, records.RequestApproved
+			_, err = tx.AddJob(request.Subject, records.JobSubmitRequest, request.ID)
+		}
+		return errors.Join(err, tx.UpdateRequest(request), tx.WriteDocument(request.ID, records.DocumentProposal, proposal), c.logEvent(tx, "signed", request.Title))
+	})
+}
+
+func (c *call) declineRequest() (any, error) {
+	reason, err := io.ReadAll(http.MaxBytesReader(c.writer, c.request.Body, maxReasonSize))
+	if err != nil {
+		return nil, fmt.Errorf("the reason must have at most %d bytes: %w", maxReasonSize, err)
+	}
+	return nil, c.update(func(tx *records.Tx) error {
+		request, err := c.getWaitingRequest(tx)
+		if err != nil {
+			return err
+		}
+		request.State, request.Message = records.RequestDeclined, fmt.Sprintf("%s: %s", c.user.Name, reason)
+		return errors.Join(tx.UpdateRequest(request), c.logEvent(tx, "declined", request.Title))
+	})
+}

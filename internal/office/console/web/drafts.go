@@ -1,0 +1,225 @@
+package web
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/amount"
+	"github.com/bilvana/mixledger/internal/office"
+	"github.com/bilvana/mixledger/internal/office/console/page"
+	"github.com/bilvana/mixledger/internal/office/console/records"
+	"github.com/bilvana/mixledger/internal/office/payout"
+)
+
+// review is the records.DocumentReview of a payout file.
+type review struct {
+	Source, Digest         string
+	RowCount               int
+	Total                  uint64
+	Notices, Uninterpreted []string
+	// Comparison is with the payout BaselineID, whose rows had BaselineTotal. Its Changes are only the largest.
+	Comparison    *office.Comparison
+	BaselineID    int64
+	BaselineTotal uint64
+	// Doubts describes the first of DoubtCount rows that disagree with the register of households.
+	Doubts     []string
+	DoubtCount int
+}
+
+func (c *call) showUpload() error { return c.renderUpload(page.Data{}) }
+
+// renderUpload shows the form for a new payout, or for a correction of the payout in the path.
+func (c *call) renderUpload(data page.Data) error {
+	data["Title"] = "New payout"
+	return c.view(func(tx *records.Tx) error {
+		if c.getID() != 0 {
+			record, err := tx.GetPayout(c.getID())
+			if err != nil {
+				return err
+			}
+			data["Title"], data["IsCorrection"] = "Correct "+record.Name, true
+		}
+		return c.render("upload", data)
+	})
+}
+
+func (c *call) uploadPayout() error {
+	fileName, contents, err := c.readUpload()
+	if err != nil {
+		return err
+	}
+	list, err := payout.ReadList(contents, payout.Options{
+		Currency: c.currency, IsForm: true, Worksheet: c.getField("worksheet"), Encoding: c.getField("encoding"), Ignored: c.request.PostForm["ignore"],
+		AccountColumn: c.getField("account_column"), AmountColumn: c.getField("amount_column"), ReferenceColumn: c.getField("reference_column"),
+		Separator: amount.ParseSeparator(c.getField("separator")),
+	})
+	if err != nil {
+		return c.renderUpload(page.Data{"Error": err})
+	}
+	statement, err := payout.ParseStatement(c.currency, c.getField("rows"), c.getField("total"))
+	if err = cmp.Or(list.Validate(), err); err == nil {
+		err = statement.Check(list.ListOutputs())
+	}
+	var id int64
+	if err == nil {
+		id, err = c.addDraft(c.getID(), c.getField("name"), fmt.Sprintf("%s: %v", fileName, list.Source), list)
+	}
+	if err != nil {
+		return c.renderUpload(page.Data{"Error": err, "Ambiguities": list.Ambiguities})
+	}
+	return c.redirect(string(records.FormatPayoutSubject(id)))
+}
+
+// addDraft stores list as a correction of the payout with correctedID, or if that is 0 as a new payout with name. It
+// returns the payout's ID.
+func (c *call) addDraft(correctedID int64, name, source string, list *payout.List) (id int64, err error) {
+	var summary review
+	err = c.view(func(tx *records.Tx) (err error) {
+		summary, err = buildReview(tx, correctedID, source, list)
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	err = c.update(func(tx *records.Tx) error {
+		record, err := selectPayout(tx, correctedID, name)
+		account, accountError := getOfficeAccount(tx)
+		if err := errors.Join(err, accountError); err != nil {
+			return err
+		}
+		request := records.Request{Subject: records.FormatPayoutSubject(record.ID), Title: "Payout " + record.Name, State: records.RequestDraft, PayoutID: record.ID}
+		if id = record.ID; correctedID != 0 {
+			request.Title = "Correction of " + record.Name
+		}
+		return c.addRequest(tx, request, map[records.DocumentKind]any{
+			records.DocumentAction: office.NewPayoutAction(record.Name, []uint32{account}, list), records.DocumentRows: list.Rows, records.DocumentReview: summary,
+		})
+	})
+	return id, err
+}
+
+// selectPayout returns the payout with correctedID, or if that is 0 an unapproved one with name.
+func selectPayout(tx *records.Tx, correctedID int64, name string) (records.Payout, error) {
+	if correctedID != 0 {
+		return getOpenPayout(tx, correctedID)
+	}
+	if err := cmp.Or(payout.CheckName(name), payout.CheckNewName(name)); err != nil {
+		return records.Payout{}, err
+	} else if len(name) > ledger.MaxPayoutNameSize {
+		return records.Payout{}, fmt.Errorf("the payout's name has %d bytes, expected at most %d", len(name), ledger.MaxPayoutNameSize)
+	}
+	record, err := tx.FindOrAddPayout(name)
+	if err == nil && record.CheckedAt != 0 {
+		err = fmt.Errorf("the payout %q is approved already, and pays each account once; choose a new name, or correct that payout", record.Name)
+	}
+	return record, err
+}
+
+// listOutputs returns the rows of the payout with id that are not removed, by account.
+func listOutputs(tx *records.Tx, id int64) (outputs []ledger.Output, _ error) {
+	rows, err := tx.ListRows(id)
+	for _, row := range rows {
+		if row.Status != records.StatusRemoved {
+			outputs = append(outputs, row.Output)
+		}
+	}
+	return outputs, err
+}
+
+// buildReview compares list with the register, and with the payout correctedID or else the latest approved one.
+func buildReview(tx *records.Tx, correctedID int64, source string, list *payout.List) (review, error) {
+	outputs := payout.SortOutputs(list.ListOutputs())
+	summary := review{
+		Source: source, Digest: payout.ComputeDigest(outputs), RowCount: len(outputs), Total: list.Total,
+		Notices: list.Notices, Uninterpreted: list.Uninterpreted,
+	}
+	references, referencesError := tx.ListReferences()
+	payouts, payoutsError := tx.ListPayouts()
+	if err := errors.Join(referencesError, payoutsError); err != nil {
+		return summary, err
+	}
+	isEnrolled := make(map[string]bool, len(references))
+	for _, reference := range references {
+		isEnrolled[payout.NormalizeReference(reference)] = true
+	}
+	for _, row := range list.Rows {
+		doubt := "belongs to no enrolled household"
+		if reference, hasHousehold := references[row.Recipient]; hasHousehold {
+			if named := payout.NormalizeReference(row.Reference); named == payout.NormalizeReference(reference) || !isEnrolled[named] {
+				continue
+			}
+			doubt = fmt.Sprintf("belongs to household %s, but the row names household %s", reference, row.Reference)
+		}
+		if summary.DoubtCount++; summary.DoubtCount <= maxListedRows {
+			summary.Doubts = append(summary.Doubts, fmt.Sprintf("Row %d: account %s %s.", row.Number, ledger.FormatAccount(row.Recipient), doubt))
+		}
+	}
+	index := slices.IndexFunc(payouts, func(record records.Payout) bool {
+		return record.ID == correctedID || correctedID == 0 && record.CheckedAt != 0
+	})
+	if index < 0 {
+		return summary, nil
+	}
+	baseline := payouts[index]
+	before, err := listOutputs(tx, baseline.ID)
+	summary.Comparison, summary.BaselineID, summary.BaselineTotal = office.CompareRows(baseline.Name, before, outputs), baseline.ID, baseline.Subtotals.Sum().Total
+	summary.Comparison.Changes = summary.Comparison.Changes[:min(len(summary.Comparison.Changes), maxListedRows)]
+	return summary, err
+}
+
+func getLatestRequest(tx *records.Tx, payoutID int64) (records.Request, error) {
+	requests, err := tx.ListRequests(records.FormatPayoutSubject(payoutID))
+	if len(requests) == 0 {
+		return records.Request{}, cmp.Or(err, records.ErrNotFound)
+	}
+	return requests[0], err
+}
+
+// downloadChanges sends every difference of which the review of a payout's open request lists the largest.
+func (c *call) downloadChanges() error {
+	var action office.Action
+	var summary review
+	err := c.view(func(tx *records.Tx) error {
+		request, err := getLatestRequest(tx, c.getID())
+		if err := errors.Join(err, tx.ReadDocument(request.ID, records.DocumentAction, &action), tx.ReadDocument(request.ID, records.DocumentReview, &summary)); err != nil {
+			return err
+		} else if !request.State.IsOpen() || summary.Comparison == nil {
+			return records.ErrNotFound
+		}
+		before, err := listOutputs(tx, summary.BaselineID)
+		action.Replaces = &office.ReplacedApproval{Outputs: before}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return c.sendTable(action.PayoutName+" changes", func(output io.Writer) error { return action.WriteRowChanges(output, c.currency) })
+}
+
+func (c *call) submitDraft() error {
+	return c.startJob(func(tx *records.Tx) (int64, error) {
+		request, err := getLatestRequest(tx, c.getID())
+		if err != nil {
+			return 0, err
+		} else if fmt.Sprint(request.ID) != c.getField("request") {
+			return 0, errors.New("the file has been replaced since you opened the page; review the new one")
+		}
+		return c.sendForApproval(tx, request, c.request.PostForm["repeats"])
+	})
+}
+
+// sendForApproval starts the check of a draft, which pays rows of the payouts named in repeats again. It returns the job's ID.
+func (c *call) sendForApproval(tx *records.Tx, request records.Request, repeats []string) (int64, error) {
+	var action office.Action
+	if err := errors.Join(request.RequireState(records.RequestDraft), tx.ReadDocument(request.ID, records.DocumentAction, &action)); err != nil {
+		return 0, err
+	}
+	action.SetRepeats(repeats)
+	request.State, request.Message = records.RequestChecking, ""
+	id, err := tx.AddJob(request.Subject, records.JobCheckRequest, request.ID)
+	return id, errors.Join(err, tx.UpdateRequest(request), tx.WriteDocument(request.ID, records.DocumentAction, action), c.logEvent(tx, "sent for approval", request.Title))
+}

@@ -1,0 +1,139 @@
+package web
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/office"
+	"github.com/bilvana/mixledger/internal/office/console/page"
+	"github.com/bilvana/mixledger/internal/office/console/records"
+	"github.com/bilvana/mixledger/internal/office/payout"
+)
+
+// A lookup is logged before its result is shown, so one that cannot be logged shows nothing.
+
+const maxListedImports = 10
+
+func formatHousehold(household records.Household) string { return "household " + household.Reference }
+
+// showHouseholds takes the search text by POST, which keeps names out of the browser's history.
+func (c *call) showHouseholds() error {
+	data, text := page.Data{"Title": "Households"}, strings.TrimSpace(c.request.PostFormValue("text"))
+	var households []records.Household
+	err := c.view(func(tx *records.Tx) error {
+		var countError, importsError, searchError error
+		data["Count"], countError = tx.CountHouseholds()
+		data["Imports"], importsError = tx.ListImports(maxListedImports)
+		if text != "" {
+			var account *uint32
+			if parsed, err := payout.ParseAccount(text); err == nil {
+				account = &parsed
+			}
+			households, searchError = tx.SearchHouseholds(text, account, maxListedRows)
+		}
+		return errors.Join(countError, importsError, searchError)
+	})
+	if err == nil && text != "" {
+		var found []string
+		for _, household := range households {
+			found = append(found, formatHousehold(household))
+		}
+		err = c.update(func(tx *records.Tx) error {
+			return c.logEvent(tx, "searched for", fmt.Sprintf("%q, and found [%s]", text, strings.Join(found, ", ")))
+		})
+	}
+	if err != nil {
+		return err
+	}
+	data["Text"], data["Households"], data["IsTruncated"] = text, households, len(households) == maxListedRows
+	return c.render("households", data)
+}
+
+func (c *call) showHousehold() error {
+	data := page.Data{"ShowsAmounts": c.user.Roles&records.RoleAmounts != 0}
+	err := c.update(func(tx *records.Tx) error {
+		household, err := tx.GetHousehold(c.getID())
+		if err != nil {
+			return err
+		}
+		grant, grantError := tx.GetGrant(household.ID)
+		activity, activityError := c.getActivity(tx, records.FormatHouseholdSubject(household.ID))
+		data["Title"], data["Household"], data["Grant"], data["Activity"] = household.Name, household, grant, activity
+		if household.Account != nil {
+			data["Entitlements"], err = tx.ListEntitlements(*household.Account)
+		}
+		if err == nil && activity.Open != nil {
+			var action office.Action
+			err = tx.ReadDocument(activity.Open.ID, records.DocumentAction, &action)
+			data["NewKeys"] = action.Keys
+		}
+		return errors.Join(err, grantError, activityError, c.logEvent(tx, "opened", formatHousehold(household)))
+	})
+	if err != nil {
+		return err
+	}
+	return c.render("household", data)
+}
+
+// startHouseholdJob logs action, calls prepare if it is not nil, and adds a job of kind for the household in the path.
+func (c *call) startHouseholdJob(kind records.JobKind, action string, prepare func(*records.Tx, records.Household) error) error {
+	return c.startJob(func(tx *records.Tx) (int64, error) {
+		household, err := tx.GetHousehold(c.getID())
+		if err == nil && household.Account == nil && kind != records.JobGrantHousehold {
+			err = errors.New("the household has no account yet")
+		}
+		if err == nil && prepare != nil {
+			err = prepare(tx, household)
+		}
+		if err != nil {
+			return 0, err
+		}
+		id, err := tx.AddJob(records.FormatHouseholdSubject(household.ID), kind, household.ID)
+		return id, errors.Join(err, c.logEvent(tx, action, formatHousehold(household)))
+	})
+}
+
+// checkHousehold reads whether the account is frozen, and each payout that has yet to pay it.
+func (c *call) checkHousehold() error {
+	return c.startHouseholdJob(records.JobCheckHousehold, "checked", func(tx *records.Tx, household records.Household) error {
+		entitlements, err := tx.ListEntitlements(*household.Account)
+		for _, entitlement := range entitlements {
+			if err == nil && entitlement.Status == payout.StatusPayable {
+				err = tx.AddCheckJob(records.FormatPayoutSubject(entitlement.PayoutID), records.JobCheckPayout, entitlement.PayoutID)
+			}
+		}
+		return err
+	})
+}
+
+func (c *call) freezeHousehold() error { return c.startHouseholdJob(records.JobFreeze, "froze", nil) }
+
+func (c *call) unfreezeHousehold() error {
+	return c.startHouseholdJob(records.JobUnfreeze, "unfroze", nil)
+}
+
+func (c *call) renewPhone() error {
+	phone, err := c.readPhoneRequest()
+	if err != nil {
+		return err
+	}
+	return c.startHouseholdJob(records.JobGrantHousehold, "renewed the phone of", func(tx *records.Tx, household records.Household) error {
+		return tx.RequestGrants(0, []records.Grant{records.NewGrant(household.ID, phone)})
+	})
+}
+
+// requestNewPhone freezes the account, and asks the approvers to move it to the phone whose code the form has.
+func (c *call) requestNewPhone() error {
+	phone, err := c.readPhoneRequest()
+	if err != nil {
+		return err
+	}
+	return c.startHouseholdJob(records.JobFreeze, "froze", func(tx *records.Tx, household records.Household) error {
+		request := records.Request{Subject: records.FormatHouseholdSubject(household.ID), Title: "New phone for " + formatHousehold(household), HouseholdID: household.ID}
+		action := office.Action{Kind: ledger.KindReplaceKey, Account: *household.Account, Keys: []chain.Key{phone.AccountKey}}
+		return c.addRequest(tx, request, map[records.DocumentKind]any{records.DocumentAction: action, records.DocumentPhone: phone})
+	})
+}

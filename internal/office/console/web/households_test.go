@@ -1,0 +1,138 @@
+package web
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"testing/synctest"
+
+	"github.com/bilvana/mixledger/internal/office"
+	"github.com/bilvana/mixledger/internal/office/api/apitest"
+	"github.com/bilvana/mixledger/internal/office/enrolment"
+	"github.com/bilvana/mixledger/internal/wallet/qr"
+)
+
+func (s *site) requireGrant(path string, expectedAccount uint32) {
+	s.t.Helper()
+	grant, err := enrolment.DecodeGrant(s.requirePage("registrar", path).find(`(GRANT1:\w+)`))
+	if requireNoError(s.t, err); grant.Account != expectedAccount {
+		s.t.Fatalf("the grant is for account %d, expected %d", grant.Account, expectedAccount)
+	}
+}
+
+func TestHouseholdGetsOneAccountAndPhoneOneHousehold(t *testing.T) {
+	runSite(t, 1, func(t *testing.T, s *site) {
+		picture, err := qr.Encode(s.buildPhoneCode("amal"))
+		requireNoError(t, err)
+		for range 2 {
+			s.submitForm("registrar", "/households/new", "reference", "A-17", "name", "Amal", "file", string(picture))
+			s.requireGrant("/households/1", 2) // The office has account 1.
+		}
+		s.requireRefusal("another name", "registrar", "/households/new", "reference", "a-17", "name", "Omar", "code", s.buildPhoneCode("omar"))
+		s.requireRefusal("needs a reference", "registrar", "/households/new", "name", "Omar", "code", s.buildPhoneCode("omar"))
+
+		s.submitForm("registrar", "/households/1/renew", "code", s.buildPhoneCode("other phone"))
+		s.requirePage("registrar", "/households/1", "request was refused").requireAbsent("GRANT1:")
+		s.submitForm("registrar", "/households/1/renew", "code", s.buildPhoneCode(0))
+		s.requirePage("registrar", "/households/1", "not this household's").requireAbsent("GRANT1:")
+		s.submitForm("registrar", "/households/new", "reference", "A-18", "name", "Omar", "code", s.buildPhoneCode("amal"))
+		s.requirePage("registrar", "/households/2", "not this household's", "none yet").requireAbsent("GRANT1:")
+		s.submitForm("registrar", "/households/2/renew", "code", s.buildPhoneCode("omar"))
+		s.requireGrant("/households/2", 3)
+	})
+}
+
+func TestImportIsWholeOrRefusedAndCanBeRepeated(t *testing.T) {
+	runSite(t, 1, func(t *testing.T, s *site) {
+		file := fmt.Sprintf("Name;Household;Code;Account\nAmal;A-17;%s;\n\nOmar;A-18;;100008\n", s.buildPhoneCode("amal"))
+		for expected, row := range map[string]string{
+			"row 5: row 2 has the same household": "Amal;a-17;" + s.buildPhoneCode("second") + ";",
+			"row 5: row 2 has the same phone":     "Noor;A-19;" + s.buildPhoneCode("amal") + ";",
+			"belongs to another household":        "Noor;A-19;;100008",
+			"neither a code nor an account":       "Noor;A-19;;",
+			"not UTF-8":                           "No\xebl;A-19;;100105",
+			"row 5:":                              "Noor;A-19;REQUEST1:AAAA;",
+		} {
+			s.requireRefusal(expected, "registrar", "/imports", "file", file+row)
+		}
+		s.requireRefusal("needs a first row", "registrar", "/imports", "file", "a,b\n1,2\n")
+		s.requirePage("registrar", "/households", "with an account: 0.")
+
+		s.sendRequest("registrar", http.MethodPost, "/imports", "file", file).require(http.StatusSeeOther)
+		synctest.Wait()
+		s.stopRunner()
+		s.startConsole()
+		s.waitForJobs()
+		s.submitForm("registrar", "/imports", "file", file)
+		s.requirePage("registrar", "/imports/2", "Households 2 Phones granted 1 Refused 0")
+		s.requirePage("registrar", "/imports/2/grants?format=csv", "A-17,100202,GRANT1:").requireAbsent("Amal")
+		s.requirePage("registrar", "/households", "with an account: 2.")
+		if _, exists := s.network.State.GetAccount(3); exists {
+			t.Error("one phone has opened two accounts")
+		}
+	})
+}
+
+func TestComplaintAndLostPhone(t *testing.T) {
+	runSite(t, 2, func(t *testing.T, s *site) {
+		s.importHouseholds(2)
+		s.approveFirstPayout(10, 437)
+		s.submitForm("registrar", "/households/2/replace", "code", s.buildPhoneCode("new phone"))
+		s.submitForm("finance", "/payouts/1/run")
+		s.requirePage("registrar", "/households/2", "Frozen by the registrar", "w1 Not paid yet recipient's account is frozen").requireAbsent("437.00").requireAbsent("GRANT1:")
+		s.addUser("supervisor", "registrar", "amounts")
+		s.requirePage("supervisor", "/households/2", "w1 437.00 XTS Not paid yet")
+		s.sendRequest("finance", http.MethodPost, fmt.Sprintf("/requests/%d/withdraw", s.getWaitingID())).require(http.StatusForbidden)
+
+		s.approveRequest()
+		s.requireGrant("/households/2", 1)
+		s.submitForm("registrar", "/households/2/unfreeze")
+		s.submitForm("finance", "/payouts/1/run")
+		s.requirePaid(10, 437)
+		s.requirePage("registrar", "/households/2", "Not frozen", "w1 Paid")
+		if info, err := s.network.Connect("registrar").GetAccount(t.Context(), 1); err != nil || info.Key != apitest.DerivePublicKey("new phone") {
+			t.Errorf("the account has the key %v; error %v", info.Key, err)
+		}
+	})
+}
+
+func TestCheckShowsWhatHappenedOutsideTheConsole(t *testing.T) {
+	runSite(t, 1, func(t *testing.T, s *site) {
+		s.importHouseholds(1)
+		s.approveFirstPayout(10)
+		session := office.Office{Client: s.network.Connect("approver-1"), Key: apitest.DeriveKey("approver-1"), Timeout: 5 * s.network.Genesis.Parameters.BlockInterval}
+		_, err := session.SetFrozen(t.Context(), 0, true)
+		requireNoError(t, err)
+		s.submitForm("registrar", "/households/1/check")
+		s.requirePage("registrar", "/households/1", "Frozen by the approver", "recipient's account is frozen")
+		s.submitForm("registrar", "/households/1/unfreeze")
+		s.requirePage("registrar", "/households/1", "Unfreezing the account did not complete", "Frozen by the approver")
+	})
+}
+
+func TestInterruptedFreezeResumesAndUnfreezeDoesNot(t *testing.T) {
+	runSite(t, 1, func(_ *testing.T, s *site) {
+		s.importHouseholds(1)
+		for _, action := range []string{"freeze", "unfreeze"} {
+			s.stopRunner()
+			s.sendRequest("registrar", http.MethodPost, "/households/1/"+action).require(http.StatusSeeOther)
+			s.startConsole()
+			s.waitForJobs()
+			s.requirePage("registrar", "/households/1", "Frozen by the registrar")
+		}
+		s.requirePage("registrar", "/households/1", "stopped during the unfreeze")
+	})
+}
+
+func TestEachLookupIsLogged(t *testing.T) {
+	runSite(t, 3, func(_ *testing.T, s *site) {
+		s.importHouseholds(3)
+		for _, text := range []string{"family 1", "h-1", "100105"} {
+			s.sendRequest("registrar", http.MethodPost, "/households", "text", text).require(http.StatusOK, "Family 1").requireAbsent("Family 2")
+			s.requirePage("auditor", "/log", fmt.Sprintf("registrar searched for %q, and found [household H-1]", text))
+		}
+		s.requirePage("registrar", "/households/3", "Family 2")
+		s.requirePage("auditor", "/log?text=H-2", "registrar opened household H-2").requireAbsent("H-1")
+		s.sendRequest("registrar", http.MethodGet, "/households/4").require(http.StatusNotFound)
+	})
+}

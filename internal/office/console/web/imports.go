@@ -1,0 +1,191 @@
+package web
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/bilvana/mixledger/internal/base/parallel"
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/office/console/page"
+	"github.com/bilvana/mixledger/internal/office/console/records"
+	"github.com/bilvana/mixledger/internal/office/enrolment"
+	"github.com/bilvana/mixledger/internal/office/payout"
+	"github.com/bilvana/mixledger/internal/office/sheet"
+)
+
+// importedRow is a row of a register file. It has the request code of a phone, or an existing account, or both.
+type importedRow struct {
+	records.Household
+	number  int
+	code    string
+	request enrolment.Request
+	problem error
+}
+
+// readRegister returns the rows of the first table of data whose first row names the columns household and name.
+func readRegister(data []byte, encodingName string) ([]*importedRow, error) {
+	tables, err := sheet.ListTables(data, encodingName)
+	if err != nil {
+		return nil, err
+	}
+	for _, table := range tables {
+		var header []string
+		var rows []*importedRow
+		for row, err := range table.Rows {
+			if header == nil {
+				for _, cell := range row.Cells {
+					header = append(header, strings.ToLower(strings.TrimSpace(cell.Value)))
+				}
+				if !slices.Contains(header, "household") || !slices.Contains(header, "name") {
+					break
+				}
+				continue
+			}
+			if err != nil {
+				return nil, err
+			} else if slices.ContainsFunc(row.Cells, func(cell sheet.Cell) bool { return strings.TrimSpace(cell.Value) != "" }) || row.Err != nil {
+				rows = append(rows, parseRegisterRow(header, row))
+			}
+		}
+		if len(rows) > 0 {
+			return rows, nil
+		}
+	}
+	return nil, errors.New("the file needs a first row with the columns household and name, and code or account, and rows below it")
+}
+
+func parseRegisterRow(header []string, row sheet.Row) *importedRow {
+	result := &importedRow{number: row.Number, problem: row.Err}
+	getText := func(column string) string {
+		cell := row.GetCell(slices.Index(header, column))
+		text, err := cell.FormatText()
+		if cell.IsWindows1252 {
+			err = errors.New("the text is not UTF-8; save the file as CSV UTF-8 or XLSX, or name its encoding")
+		}
+		result.problem = cmp.Or(result.problem, err)
+		return strings.TrimSpace(text)
+	}
+	result.Reference, result.Name, result.code = getText("household"), getText("name"), getText("code")
+	if text := getText("account"); text != "" {
+		account, err := payout.ParseAccount(text)
+		result.Account, result.problem = &account, cmp.Or(result.problem, err)
+	} else if result.code == "" {
+		result.problem = cmp.Or(result.problem, errors.New("the row has neither a code nor an account"))
+	}
+	result.problem = cmp.Or(result.problem, checkHousehold(&result.Household))
+	return result
+}
+
+// checkRegister decodes the codes of rows, and marks each row that repeats a household or a phone.
+func (c *call) checkRegister(rows []*importedRow) {
+	parallel.RunRanges(len(rows), 256, func(start, end int) {
+		for _, row := range rows[start:end] {
+			if row.problem == nil && row.code != "" {
+				row.request, row.problem = c.runner.Period.DecodeRequest(row.code)
+			}
+		}
+	})
+	firstRows := make(map[any]int)
+	markRepeat := func(row *importedRow, key any, label string) {
+		if firstRows[key] = cmp.Or(firstRows[key], row.number); firstRows[key] != row.number {
+			row.problem = cmp.Or(row.problem, fmt.Errorf("row %d has the same %s", firstRows[key], label))
+		}
+	}
+	for _, row := range rows {
+		if markRepeat(row, payout.NormalizeReference(row.Reference), "household"); row.code != "" {
+			markRepeat(row, row.request.AccountKey, "phone")
+		}
+	}
+}
+
+func joinProblems(rows []*importedRow) error {
+	var list payout.List
+	for _, row := range rows {
+		if row.problem != nil {
+			list.Problems = append(list.Problems, payout.Problem{Row: row.number, Message: row.problem.Error()})
+		}
+	}
+	return list.Validate()
+}
+
+// importHouseholds stores a whole register file, or nothing of it.
+func (c *call) importHouseholds() error {
+	fileName, data, err := c.readUpload()
+	if err != nil {
+		return err
+	}
+	rows, err := readRegister(data, c.getField("encoding"))
+	c.checkRegister(rows)
+	if err := cmp.Or(err, joinProblems(rows)); err != nil {
+		return err
+	}
+	return c.startJob(func(tx *records.Tx) (int64, error) {
+		var households []*records.Household
+		for _, row := range rows {
+			households = append(households, &row.Household)
+		}
+		refusals, saveError := tx.SaveHouseholds(households)
+		var grants []records.Grant
+		for index, row := range rows {
+			if row.problem = refusals[index]; row.code != "" {
+				grants = append(grants, records.NewGrant(row.ID, row.request))
+			}
+		}
+		importID, err := tx.AddImport(fileName, len(rows))
+		if err := cmp.Or(saveError, joinProblems(rows), err); err != nil {
+			return 0, err
+		}
+		id, err := tx.AddJob(records.FormatImportSubject(importID), records.JobGrantImport, importID)
+		return id, errors.Join(err, tx.RequestGrants(importID, grants), c.logEvent(tx, "imported", fmt.Sprintf("%d households from %s", len(rows), fileName)))
+	})
+}
+
+func (c *call) showImport() error {
+	return c.view(func(tx *records.Tx) error {
+		file, fileError := tx.GetImport(c.getID())
+		counts, countsError := tx.CountGrants(file.ID)
+		refused, refusedError := tx.ListRefusedGrants(file.ID, maxListedRows)
+		activity, activityError := c.getActivity(tx, records.FormatImportSubject(file.ID))
+		if err := errors.Join(fileError, countsError, refusedError, activityError); err != nil {
+			return err
+		}
+		return c.render("import", page.Data{"Title": "Import of " + file.FileName, "Import": file, "Counts": counts, "Refused": refused, "Activity": activity})
+	})
+}
+
+func (c *call) downloadGrants() error {
+	var file records.Import
+	var grants []records.Grant
+	err := c.view(func(tx *records.Tx) (err error) {
+		if file, err = tx.GetImport(c.getID()); err == nil {
+			grants, err = tx.ListGrants(file.ID)
+		}
+		return err
+	})
+	if err == nil {
+		err = c.update(func(tx *records.Tx) error {
+			return c.logEvent(tx, "downloaded the grants of", fmt.Sprintf("%d households from %s", len(grants), file.FileName))
+		})
+	}
+	if err != nil {
+		return err
+	}
+	return c.sendTable("grants", func(output io.Writer) error { // It has no names, since a download is not encrypted.
+		writer, err := sheet.NewWriter(output, "household", "account", "grant", "problem")
+		if err != nil {
+			return err
+		}
+		for _, grant := range grants {
+			account := ""
+			if grant.Account != nil {
+				account = ledger.FormatAccount(*grant.Account)
+			}
+			writer.WriteRow(grant.Reference, account, grant.Code, grant.Problem)
+		}
+		return writer.Flush()
+	})
+}

@@ -1,0 +1,52 @@
+package web
+
+import (
+	"github.com/bilvana/mixledger/internal/office/console/records"
+	"github.com/bilvana/mixledger/internal/office/payout"
+)
+
+// badge is a state in words. Tone is its CSS class.
+type badge struct{ Label, Tone, Advice string }
+
+func describeStatus(status payout.Status) badge {
+	return map[payout.Status]badge{
+		"":                       {"Not listed", "waiting", "The payout has no row for this account."},
+		payout.StatusPaid:        {"Paid", "success", ""},
+		payout.StatusPayable:     {"Not paid yet", "warning", "It can still be paid, so do not pay it in cash."},
+		payout.StatusUnconfirmed: {"Being paid", "waiting", "It may be paid already, so do not pay it in cash."},
+		payout.StatusUnpaid:      {"Never paid", "error", ""},
+		payout.StatusReversed:    {"Taken back", "error", ""},
+		records.StatusRemoved:    {"Removed", "error", ""},
+	}[status]
+}
+
+func describeState(state records.RequestState) badge {
+	return map[records.RequestState]badge{
+		records.RequestDraft:     {Label: "Draft", Tone: "waiting"},
+		records.RequestChecking:  {Label: "Being checked", Tone: "waiting"},
+		records.RequestWaiting:   {Label: "Waits for approval", Tone: "warning"},
+		records.RequestApproved:  {Label: "Approved, not executed yet", Tone: "warning"},
+		records.RequestExecuted:  {Label: "Executed", Tone: "success"},
+		records.RequestRejected:  {Label: "Rejected by the ledger", Tone: "error"},
+		records.RequestDeclined:  {Label: "Declined", Tone: "error"},
+		records.RequestWithdrawn: {Label: "Withdrawn", Tone: "waiting"},
+	}[state]
+}
+
+func describeJob(kind records.JobKind) string {
+	switch kind {
+	case records.JobCheckRequest:
+		return "Comparing the file with the ledger"
+	case records.JobSubmitRequest:
+		return "Submitting the approved request"
+	case records.JobRunPayout:
+		return "Paying"
+	case records.JobGrantImport, records.JobGrantHousehold:
+		return "Enrolling"
+	case records.JobFreeze:
+		return "Freezing the account"
+	case records.JobUnfreeze:
+		return "Unfreezing the account"
+	}
+	return "Reading the ledger"
+}

@@ -1,0 +1,289 @@
+//go:build e2e
+
+package office_test
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"flag"
+	"fmt"
+	"image/png"
+	"maps"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/skip2/go-qrcode"
+
+	"github.com/bilvana/mixledger/internal/crypto/token"
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/office/enrolment"
+)
+
+// householdCount is that of the register. One more household is enrolled at the desk.
+const householdCount = 60_000
+
+var phoneCount = flag.Int("phones", 100, "households of the console's test that are enrolled by request code; the others have opening accounts")
+
+// consoleWeek is an office with a console, two approvers' computers and one browser.
+type consoleWeek struct {
+	*machine
+	*desk
+	server    *exec.Cmd
+	url       string
+	inboxURLs []string
+	// account is that of the household at the desk.
+	account string
+}
+
+const serveCommand = "office serve --payer-key @payer --registrar-key @registrar --period period.key "
+
+func getLastWord(line string) string { return line[strings.LastIndex(line, " ")+1:] }
+
+func TestEndToEndOfficeWeekInABrowser(t *testing.T) {
+	parameters := getFastParameters()
+	parameters.MaxBlockBytes = 64 << 10 // A run then takes several blocks, between which the console is killed.
+	w := &consoleWeek{machine: startNetwork(t, 3, max(1, householdCount-*phoneCount), parameters), desk: startDesk(t)}
+	w.addStaff()
+	w.enrolHouseholds(t)
+	w.payFirstWeek()
+	w.hearComplaint(t)
+	w.correctPayout()
+	w.reviewSecondWeek()
+	w.checkBalances(t)
+	for _, name := range slices.Sorted(maps.Keys(w.pageTimes)) {
+		t.Logf("%-24s %v", name, w.pageTimes[name])
+	}
+}
+
+func (w *consoleWeek) addStaff() {
+	w.runCommand("registrar start-period --period period.key --key @token-authority")
+	var line string
+	w.server, line = w.startUntilLine(serveCommand+"--listen 127.0.0.1:0 --administrator admin", "The administrator")
+	w.url, _, _ = strings.Cut(getLastWord(line), "/join")
+	w.openPage(getLastWord(line))
+	w.submitForm("#join", "password", passphrase)
+	var links []string
+	for _, name := range []string{"finance", "registrar", "auditor"} {
+		w.clickElement("[name=role][value=" + name + "]")
+		w.submitForm("#save", "name", name)
+		w.followElement("button[value=" + name + "]")
+		links = append(links, w.getText("#link"))
+		w.openPage(w.url + "/users")
+	}
+	for _, name := range []string{"approver-1", "approver-2"} {
+		w.submitForm("#save", "name", name, "key", w.runCommand("key show @%s", name))
+		_, line := w.startUntilLine("office inbox "+w.url+" --key @"+name, "Your inbox")
+		w.inboxURLs = append(w.inboxURLs, getLastWord(line))
+	}
+	w.waitForPage("01-staff", "approver-2")
+	for _, link := range links {
+		w.openPage(link)
+		w.submitForm("#join", "password", passphrase)
+		w.followElement("#sign-out")
+		w.getText("#sign-in")
+	}
+}
+
+func (w *consoleWeek) signIn(name string) {
+	w.openPage(w.url + "/sign-in")
+	w.submitForm("#sign-in", "name", name, "password", passphrase)
+	w.getText("#sign-out")
+}
+
+// approveRequest signs the only waiting request on both approvers' computers. statement is that of a payout.
+func (w *consoleWeek) approveRequest(name, expected string, statement ...string) {
+	for index, url := range w.inboxURLs {
+		w.openPage(url)
+		w.waitForPage("inbox", "Review")
+		w.followElement("#requests a")
+		if len(statement) > 0 {
+			w.waitForPage("inbox-statement", "What do you expect")
+			w.submitForm("#compare", "rows", statement[0], "total", statement[1])
+		}
+		w.waitForPage(fmt.Sprint(name, "-approver-", index+1), "What you sign", expected)
+		w.followElement("#sign")
+		w.getText("#result")
+	}
+}
+
+// reloadUntil opens the console's path until it shows expected[0].
+func (w *consoleWeek) reloadUntil(path, name string, expected ...string) {
+	w.openPage(w.url + path)
+	w.runScript("main", `const link = document.querySelector("#pending a"); window.isUnloading = !!link; link?.click()`)
+	w.waitForValue(`!document.querySelector("#job") && "done"`)
+	w.waitForPage(name, expected...)
+}
+
+// createPhone returns the request code of a new wallet.
+func (w *consoleWeek) createPhone(name string) string {
+	w.runCommand("wallet create --wallet %s", name)
+	return w.runCommand("wallet request invitation.txt --wallet %s", name)
+}
+
+func (w *consoleWeek) enrolHouseholds(t *testing.T) {
+	w.signIn("registrar")
+	w.followElement("#enrol")
+	w.clickElement("#invitation summary")
+	invitation := w.getText("#invitation textarea")
+	w.writeFile("invitation.txt", invitation)
+	w.waitForPage("02-enrol", "Check who the person is")
+
+	certificate, err := enrolment.DecodeInvitation(invitation)
+	requireNoError(t, err)
+	blinding, err := token.NewRequest(w.cluster.Genesis.Roles.TokenAuthority, certificate, [32]byte{1}, [32]byte{2})
+	requireNoError(t, err)
+	register := bytes.NewBufferString("household,name,account,code\n")
+	for index := range householdCount {
+		account, code := ledger.FormatAccount(uint32(index)), ""
+		if index >= len(w.cluster.Network.GetAllocation()) {
+			_, key, _ := ed25519.GenerateKey(nil)
+			account, code = "", enrolment.EncodeRequest(key, enrolment.ComputePeriodID(certificate), blinding.Blinded())
+		}
+		fmt.Fprintf(register, "H-%d,Household number %d,%s,%s\n", index, index, account, code)
+	}
+	w.openPage(w.url + "/households")
+	w.chooseFile("[name=file]", w.writeFile("register.csv", register.String()))
+	w.followElement("#import")
+	w.waitForPage("03-import-upload", "Enrolling")
+	w.waitForPage("04-import", "Phones granted", "60 000", "Refused\n0")
+
+	picture, err := qrcode.Encode(w.createPhone("amal"), qrcode.Low, -4)
+	requireNoError(t, err)
+	screen, err := png.Decode(bytes.NewReader(picture))
+	requireNoError(t, err)
+	w.writeVideo(screen)
+	w.openPage(w.url + "/households/new")
+	w.clickElement(".scanner button")
+	w.waitForPage("05-scanned", "The code is read.")
+	w.submitForm("#enrol", "reference", "A-17", "name", "Amal <b>Haddad</b>")
+	w.waitForPage("06-grant", "Let the phone scan this grant", "Amal <b>Haddad</b>")
+	w.account = w.getText("#account")
+	requireText(t, w.runCommand("wallet accept %s --wallet amal", w.getText("#grant textarea")), w.account)
+	w.followElement("#freeze")
+	w.waitForPage("07-frozen", "Frozen by the registrar")
+}
+
+// uploadPayout uploads 25.00 for each household of the register, and amount for the one at the desk.
+func (w *consoleWeek) uploadPayout(amount, total string, fields ...string) {
+	file := bytes.NewBufferString("account,amount,reference\n")
+	for index := range householdCount {
+		account := index
+		if index >= len(w.cluster.Network.GetAllocation()) {
+			account++ // The office's account follows the opening ones.
+		}
+		fmt.Fprintf(file, "%s,25.00,H-%d\n", ledger.FormatAccount(uint32(account)), index)
+	}
+	fmt.Fprintf(file, "%s,%s,A-17\n", w.account, amount)
+	w.chooseFile("[name=file]", w.writeFile("week.csv", file.String()))
+	w.submitForm("#upload", append(fields, "rows", "60001", "total", total+" "+w.cluster.Genesis.Currency.Code)...)
+}
+
+func (w *consoleWeek) payFirstWeek() {
+	w.signIn("finance")
+	w.openPage(w.url + "/funds")
+	w.submitForm("#issue", "amount", "4000000")
+	w.waitForPage("08-funds-requested", "It needs two signatures", "approver-1, approver-2")
+	w.approveRequest("issue", "4000000.00")
+	w.reloadUntil("/funds", "09-funds", "4 000 000.00")
+
+	w.openPage(w.url + "/payouts")
+	w.followElement("#new-payout")
+	w.waitForPage("10-upload", "What the budget says")
+	w.uploadPayout("400.00", "1500400.00", "name", "2027-w02")
+	w.waitForPage("11-review-upload", "Review of the file", "60 001", "1 500 400.00")
+	w.followElement("#submit")
+	w.waitForPage("12-waiting", "It needs two signatures")
+	w.approveRequest("payout", "1500400.00", "60001", "1500400 "+w.cluster.Genesis.Currency.Code)
+	w.reloadUntil("/payouts/1", "13-approved", "Pay 1 500 400.00")
+
+	w.followElement("#run")
+	w.waitForValue(`(bar => bar?.value > 1 && bar.value < bar.max && "partly paid")(document.querySelector("progress"))`)
+	w.waitForPage("14-running", "Paying: ")
+	w.killCommand(w.server)
+	w.openPage("about:blank")
+	w.server, _ = w.startUntilLine(serveCommand+"--listen "+strings.TrimPrefix(w.url, "http://"), "The console")
+	w.reloadUntil("/payouts/1", "15-paid", "Pay 400.00", "1 500 000.00", "account is frozen")
+}
+
+func (w *consoleWeek) hearComplaint(t *testing.T) {
+	w.signIn("registrar")
+	w.submitForm("#search", "text", "amal")
+	w.waitForPage("16-search", "A-17")
+	w.followElement("#households a")
+	if text := w.waitForPage("17-complaint", "Not paid yet", "account is frozen"); strings.Contains(text, "400.00") {
+		t.Errorf("a registrar sees the amount:\n%s", text)
+	}
+	path := w.waitForValue("location.pathname")
+	w.runCommand("wallet create --wallet amal-new")
+	w.runCommand("wallet request invitation.txt --wallet amal-new --qr request.png")
+	w.clickElement("#lost-phone summary")
+	w.chooseFile("#lost-phone [name=file]", filepath.Join(w.directory, "request.png"))
+	w.followElement("#replace")
+	w.waitForPage("18-lost-phone", "It needs two signatures")
+	w.approveRequest("phone", w.getText("#new-key"))
+	w.reloadUntil(path, "19-new-phone", "Let the phone scan this grant", "Executed")
+	requireText(t, w.runCommand("wallet accept %s --wallet amal-new", w.getText("#grant textarea")), w.account)
+	w.followElement("#unfreeze")
+	w.waitForPage("20-unfrozen", "Not frozen")
+}
+
+func (w *consoleWeek) correctPayout() {
+	w.signIn("finance")
+	w.openPage(w.url + "/payouts/1")
+	w.followElement("#correct")
+	w.uploadPayout("40.00", "1500040.00")
+	w.waitForPage("21-correction-upload", "Compared with the approved rows", "Changed\n1\n")
+	w.followElement("#submit")
+	w.waitForPage("22-correction-waiting", "It needs two signatures")
+	w.approveRequest("correction", "from 400.00 to 40.00", "60001", "1500040 "+w.cluster.Genesis.Currency.Code)
+	w.reloadUntil("/payouts/1", "23-corrected", "Pay 40.00")
+	w.followElement("#run")
+	w.waitForPage("24-complete", "Paid\n1 500 040.00")
+}
+
+func (w *consoleWeek) reviewSecondWeek() {
+	w.openPage(w.url + "/payouts/new")
+	w.uploadPayout("4000.00", "1504000.00", "name", "2027-w03")
+	w.waitForPage("25-next-week-upload", "Compared with 2027-w02", "Unchanged\n60 000", "4 000.00")
+	w.followElement("#submit")
+	w.waitForPage("26-repeat-refused", "The ledger would reject this file")
+	w.clickElement("[name=repeats]")
+	w.followElement("#submit")
+	w.waitForPage("27-next-week-waiting", "It needs two signatures")
+	w.runCommand("office backup week.backup")
+	w.killCommand(w.server)
+	w.runCommand("office restore week.backup --records restored")
+	w.server, _ = w.startUntilLine(serveCommand+"--records restored --listen "+strings.TrimPrefix(w.url, "http://"), "The console")
+	w.signIn("auditor")
+	w.waitForPage("28-payouts", "Complete", "Waits for approval")
+	w.openPage(w.url + "/log")
+	w.waitForPage("29-log", "opened household A-17", `searched for "amal"`, "signed Correction of 2027-w02", "restored a backup")
+}
+
+// checkBalances compares the console's report with the auditor's verified copy of the chain.
+func (w *consoleWeek) checkBalances(t *testing.T) {
+	report, err := w.evaluate(`{ const request = new XMLHttpRequest(); request.open("GET", "/payouts/1/report?format=csv", false); request.send(); request.responseText }`)
+	requireNoError(t, err)
+	expected := make(map[string]string)
+	for index, row := range parseReport(t, report) {
+		if expected[row[1]] = row[2]; index < len(w.cluster.Network.GetAllocation()) {
+			expected[row[1]] = "1025.00"
+		}
+		if row[4] != "paid" {
+			t.Fatalf("the report has the row %q", row)
+		}
+	}
+	w.runCommand("export chain chain.export --key @auditor")
+	matchCount := 0
+	for _, row := range parseReport(t, w.runCommand("export balances --chain chain.export")) {
+		if row[1] == expected[row[0]] {
+			matchCount++
+		}
+	}
+	if matchCount != householdCount+1 {
+		t.Errorf("%d accounts were paid exactly once, expected %d", matchCount, householdCount+1)
+	}
+}
