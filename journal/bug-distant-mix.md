@@ -17,7 +17,7 @@ A worse link, of 1.2 s, cost nothing, since it was excluded.
 
 **Tests.** `TestRepliesOfADistantMixAreNotLost`, `TestMixThatInflatesItsRoundTripAddsABoundedDelay`, `TestDistantMemberIsSuspectedBeforeItMissesBlocks`.
 
-## Open: no network time beyond 1 s
+## Left open: no network time beyond 1 s
 
 A validator discards each clock sample whose round trip exceeds 1 s, so after a start it never mixes. That matters only for the last running member of a layer: 4 of 4 payments had no outcome after 150 s.
-A sample can be wrong by half of its round trip, which would then be a large part of the 1.2 s for all hop delays. No fix was tried. `TestKnownIssueDistantValidatorGetsNoNetworkTime` shows it.
+A sample can be wrong by half of its round trip, which would then be a large part of the 1.2 s for all hop delays. [network-time-over-slow-links.md](network-time-over-slow-links.md) has the fix.

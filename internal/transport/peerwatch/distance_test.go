@@ -1,12 +1,9 @@
 package peerwatch
 
 import (
-	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/bilvana/mixledger/internal/lab/knownissue"
 )
 
 // An exit's hand-off misses the builders at a round trip of 0.87 s.
@@ -38,15 +35,50 @@ func TestDistantSuspectIsAwaitedUpToOneSecond(t *testing.T) {
 	}
 }
 
-func TestKnownIssueDistantValidatorGetsNoNetworkTime(t *testing.T) {
+// The harness adds a delay to one direction, which moves the middle of a round trip by half of it.
+func TestDistantValidatorsGetNetworkTime(t *testing.T) {
+	const extraDelay = 1200 * time.Millisecond
+	for name, testCase := range map[string]struct {
+		distantCount         int
+		clockError, maxError time.Duration
+	}{
+		"one":                    {1, 0, 10 * time.Millisecond},
+		"half":                   {4, 0, 10 * time.Millisecond},
+		"all":                    {8, 0, 10 * time.Millisecond},
+		"one with a wrong clock": {1, time.Hour, extraDelay/2 + 10*time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				nodes := startNodes(t, append(make([]time.Duration, 7), testCase.clockError)...)
+				for _, node := range nodes[len(nodes)-testCase.distantCount:] {
+					node.extraDelay.Store(int64(extraDelay))
+				}
+				for _, elapsed := range []time.Duration{30 * time.Second, 3 * time.Minute} {
+					time.Sleep(elapsed)
+					for id, node := range nodes {
+						clockError := time.Until(node.clock.ToNetwork(time.Now()))
+						if !node.clock.IsSynchronized() || clockError.Abs() > testCase.maxError {
+							t.Errorf("validator %d: synchronized is %v, and network time is wrong by %v", id, node.clock.IsSynchronized(), clockError)
+						}
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestSlowRoundTripsDoNotReplacePreciseSamples(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		nodes := startNodes(t, make([]time.Duration, 7)...)
-		nodes[5].extraDelay.Store(int64(1200 * time.Millisecond))
-		time.Sleep(3 * time.Minute)
-		var violation error
-		if !nodes[5].clock.IsSynchronized() {
-			violation = errors.New("a validator with a round trip of 1.2 s has no network time after 3 minutes, so it does not mix")
+		nodes := startNodes(t, 0, 0, 0, -400*time.Millisecond, 400*time.Millisecond)
+		time.Sleep(time.Minute)
+		for _, node := range nodes {
+			node.extraDelay.Store(int64(time.Second))
 		}
-		knownissue.ExpectFailure(t, violation)
+		time.Sleep(time.Minute)
+		for id, node := range nodes {
+			if clockError := time.Until(node.clock.ToNetwork(time.Now())); clockError.Abs() > 10*time.Millisecond {
+				t.Errorf("the network time of validator %d is wrong by %v", id, clockError)
+			}
+		}
 	})
 }

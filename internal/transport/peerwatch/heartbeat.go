@@ -53,13 +53,3 @@ func readHeartbeat(reader *wire.Reader) heartbeat {
 func (h heartbeat) measureRoundTrip(requestedAt, arrivedAt int64) time.Duration {
 	return time.Duration(arrivedAt-requestedAt) - h.held
 }
-
-// measureOffset returns the sender's wall clock minus the recipient's steady time, by which the echoed heartbeat left at
-// requestedAt and h arrived at arrivedAt. It fails if the exchange was delayed, for example because a process was paused.
-func (h heartbeat) measureOffset(requestedAt, arrivedAt int64) (offset time.Duration, ok bool) {
-	roundTrip := h.measureRoundTrip(requestedAt, arrivedAt)
-	if h.echo == 0 || roundTrip < 0 || roundTrip > maxSampleRoundTrip {
-		return 0, false
-	}
-	return time.Duration(h.sentAt-arrivedAt) + roundTrip/2, true
-}

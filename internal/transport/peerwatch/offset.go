@@ -14,7 +14,31 @@ const (
 	offsetDeadband = 4 * time.Millisecond
 	// maxOffsetAge keeps the offset of a silent peer out of the median, since clocks drift apart.
 	maxOffsetAge = 2 * time.Minute
+	// A sample can be wrong by half of its round trip. Beyond maxPreciseRoundTrip it is used only as a bound, and beyond
+	// maxSampleRoundTrip not at all.
+	maxPreciseRoundTrip, maxSampleRoundTrip = time.Second, 5 * time.Second
 )
+
+// recordOffset takes a sample of the sender's wall clock minus the own steady time, which assumes equal delays in both
+// directions of roundTrip. A slow one may be due to a queue or a pause in one direction, so it replaces neither a recent
+// precise sample nor the own wall clock while it is consistent with them.
+func (w *Watcher) recordOffset(now time.Time, sender *peer, offset, roundTrip time.Duration) {
+	isConsistent := func(estimate time.Duration) bool { return (estimate - offset).Abs() <= roundTrip/2+offsetDeadband }
+	isPrecise := roundTrip <= maxPreciseRoundTrip
+	switch ownOffset := w.config.Clock.readWallOffset(); {
+	case roundTrip < 0 || roundTrip > maxSampleRoundTrip:
+		return
+	case isPrecise:
+	case sender.isOffsetPrecise && w.hasRecentOffset(now, sender) && isConsistent(sender.offset):
+		return
+	case isConsistent(ownOffset):
+		offset = ownOffset
+	}
+	sender.offset, sender.measuredAt, sender.isOffsetPrecise = offset, now, isPrecise
+	if isPrecise && !w.config.Clock.IsSynchronized() { // Otherwise a better sample may follow within the cycle.
+		w.updateOffset(now)
+	}
+}
 
 func (w *Watcher) hasRecentOffset(now time.Time, state *peer) bool {
 	return !state.measuredAt.IsZero() && now.Sub(state.measuredAt) < maxOffsetAge+w.getInterval()

@@ -185,7 +185,7 @@ func (w *Watcher) buildVerdict() *Verdict {
 		verdict.Unavailable, verdict.Degraded = verdict.Unavailable.Intersect(w.excluded), verdict.Degraded.Intersect(w.excluded)
 	}
 	for id := range verdict.Degraded.All() {
-		if w.conditions[id] == Delayed && w.peers[id].hasClockSample {
+		if w.conditions[id] == Delayed && w.peers[id].isAwaited {
 			verdict.Distant.Set(id)
 		}
 	}

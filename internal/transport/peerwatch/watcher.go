@@ -24,8 +24,8 @@ const (
 	// MaxRoundTrip is the longest round trip of a member that is not suspected. A more distant exit's hand-off would miss
 	// the builders' grace period.
 	MaxRoundTrip = 800 * time.Millisecond
-	// maxSampleRoundTrip is the longest round trip that gives a sample of the peer's clock.
-	maxSampleRoundTrip = time.Second
+	// maxAwaitedRoundTrip is the longest round trip of a suspect that batches and proposers still wait for.
+	maxAwaitedRoundTrip = time.Second
 	// One peer can request an answer every minAnswerInterval, but after answerBurst only answersPerSlot.
 	minAnswerInterval           = 200 * time.Millisecond
 	answerBurst, answersPerSlot = 4, 10
@@ -100,15 +100,18 @@ type peer struct {
 	answeredAt    time.Time
 	answerLimiter ratelimit.Limiter
 	// ownTimestamps holds sentAt of the last heartbeats to the peer, which only a peer that receives them can echo.
+	// They span maxSampleRoundTrip at the rate of a validator that has no network time yet.
 	// echoedAt is when the latest one that it has echoed was sent.
-	ownTimestamps    [4]timestamp
+	ownTimestamps    [16]timestamp
 	echoedAt         time.Time
 	hasSlowRoundTrip bool
-	// hasClockSample means that the last echo was within maxSampleRoundTrip.
-	hasClockSample bool
-	offset         time.Duration
-	measuredAt     time.Time
-	datagramCounts DatagramCounts // at the last heartbeat stage
+	// isAwaited means that the last echo was within maxAwaitedRoundTrip.
+	isAwaited bool
+	// isOffsetPrecise means that offset comes from a round trip within maxPreciseRoundTrip.
+	isOffsetPrecise bool
+	offset          time.Duration
+	measuredAt      time.Time
+	datagramCounts  DatagramCounts // at the last heartbeat stage
 
 	// These are from its last heartbeat.
 	instance         uint64
@@ -234,16 +237,10 @@ func (w *Watcher) recordEcho(now time.Time, sender *peer, received heartbeat, re
 	sender.echoedAt = gridtimer.Latest(sender.echoedAt, requestedAt)
 	sender.isDeaf = sender.isDeaf && !w.hasRecentEcho(sender)
 	requestedNs, arrivedNs := clock.ToSteady(requestedAt).UnixNano(), clock.ToSteady(now).UnixNano()
-	offset, hasSample := received.measureOffset(requestedNs, arrivedNs)
-	sender.hasSlowRoundTrip = !hasSample || received.measureRoundTrip(requestedNs, arrivedNs) > MaxRoundTrip
-	sender.isDelayed, sender.hasClockSample = sender.isDelayed && sender.hasSlowRoundTrip, hasSample
-	if !hasSample {
-		return
-	}
-	sender.offset, sender.measuredAt = offset, now
-	if !clock.IsSynchronized() {
-		w.updateOffset(now)
-	}
+	roundTrip := received.measureRoundTrip(requestedNs, arrivedNs)
+	sender.hasSlowRoundTrip = roundTrip < 0 || roundTrip > MaxRoundTrip
+	sender.isDelayed, sender.isAwaited = sender.isDelayed && sender.hasSlowRoundTrip, roundTrip >= 0 && roundTrip <= maxAwaitedRoundTrip
+	w.recordOffset(now, sender, time.Duration(received.sentAt-arrivedNs)+roundTrip/2, roundTrip)
 }
 
 func (w *Watcher) hasRecentEcho(state *peer) bool {

@@ -373,12 +373,11 @@ func TestTrafficAt960ValidatorsIsOneHeartbeatPerPeerAndAConstantNumberOfPings(t 
 }
 
 func FuzzHeartbeat(f *testing.F) {
-	f.Add(heartbeat{sentAt: 5, echo: 1, held: 2}.encode(), int64(9))
-	f.Fuzz(func(t *testing.T, data []byte, arrivedAt int64) {
+	f.Add(heartbeat{sentAt: 5, echo: 1, held: 2}.encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
 		received, err := wire.Decode(data, readHeartbeat)
-		if _, ok := received.measureOffset(received.echo, arrivedAt); err == nil && (string(received.encode()) != string(data) ||
-			ok && received.echo == 0) {
-			t.Fatalf("%+v is not canonical, or yields an offset without an echo", received)
+		if err == nil && string(received.encode()) != string(data) {
+			t.Fatalf("%+v is not canonical", received)
 		}
 	})
 }
