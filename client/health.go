@@ -35,7 +35,7 @@ func (c *Client) GetHealth() Health {
 		Connected: status.Connected, Ready: status.Ready, Problem: status.Problem, Entry: status.Entry,
 		UsesFallback: status.UsesFallback, NetworkTime: status.NetworkTime, Height: status.Height, RTT: status.RTT,
 		Lead: status.Lead, PathHealth: status.PathHealth, QueuedRows: queuedRowCount, Usage: Usage(status.Usage),
-		UnreadCount: unreadCount,
+		UnreadCount: unreadCount, IsNetworkDown: status.IsNetworkDown,
 	}
 	if failure != nil {
 		health.Ready, health.Problem, health.IsForked = false, failure.Error(), errors.Is(failure, ErrFork)

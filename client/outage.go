@@ -178,17 +178,7 @@ func (w *wallet) subtractHalt(outage time.Duration, header chain.Header) time.Du
 	return min(outage, missedTime+min(max(uncertifiedTime, 0), outage))
 }
 
-// isChainHalted reports whether the entry's clock is over haltSlots past the slot of the latest header. It ignores a header that
-// may have come with the reply to the previous packet, on which this one must not depend.
-func (w *wallet) isChainHalted(latest chain.Header) bool {
-	slot := w.config.Network.genesis.GetSlot(w.link.GetNetworkTime())
-	if latest.Slot >= slot && latest.Height > 0 {
-		if previous, _, found := w.link.FindHeader(latest.Height - 1); found {
-			latest = previous.Header
-		}
-	}
-	return slot > latest.Slot+haltSlots
-}
+func (w *wallet) isChainHalted() bool { return w.link.CountSlotsWithoutBlock() > haltSlots }
 
 // measureOwnOutage returns the outage that ends with this packet, without the certified halt of the chain. A long
 // outage does not end while the chain is halted, because only the next block shows how much of it was the halt.
@@ -202,7 +192,7 @@ func (w *wallet) measureOwnOutage(header chain.Header, networkTime time.Time) (o
 	if !genesis.GetSlotStart(header.Slot).After(w.getOutageStart()) {
 		w.account.OnlineHeight = max(w.account.OnlineHeight, header.Height) // This block precedes the outage.
 	}
-	if w.isChainHalted(header) {
+	if w.isChainHalted() {
 		return total, false
 	}
 	if outage = w.subtractHalt(total, header); outage > maxConnectTime {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 	"github.com/bilvana/mixledger/internal/transport/phonelink"
 )
 
@@ -133,6 +134,38 @@ func TestPaymentThatIsMadeAfterTheLinkHasReturnedIsNotDelayed(t *testing.T) {
 				n.WaitUntil("the phone is connected", 2*slotLength, func() bool { return phone.GetHealth().Connected })
 				phone.pay("p", newOutput(9, 1))
 				phone.waitForStatus("p", StatusConfirmed, slotLength*3/2)
+			})
+		})
+	}
+}
+
+// A header that comes only with a reply must not affect the next packet.
+func TestBacklogOfAHaltIsInTheSecondBlockIfTheEntryAnnouncesTheFirst(t *testing.T) {
+	for isAnnounced, expectedCount := range map[bool]int{true: 2, false: 3} {
+		t.Run(fmt.Sprint(isAnnounced), func(t *testing.T) {
+			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+				phone := n.connectPhone(0, lossless)
+				time.Sleep(2 * slotLength)
+				n.Update(func() { n.IsHalted = true })
+				time.Sleep(6 * slotLength)
+				phone.pay("p", newOutput(9, 1))
+				n.AdvanceToOffset(0)
+				var haltHeight int
+				n.Update(func() {
+					n.IsHalted, haltHeight = false, len(n.Blocks)
+					n.Validators[0].RewriteFrame = func(_ *phonelink.Session, frame []byte) []byte {
+						if !isAnnounced && len(frame) < message.ReplySize {
+							return nil
+						}
+						return frame
+					}
+				})
+				phone.waitForStatus("p", StatusConfirmed, 3*slotLength)
+				n.Update(func() {
+					if count := len(n.Blocks) - haltHeight; count != expectedCount {
+						n.t.Errorf("the payment is in block %d after the halt, expected %d", count, expectedCount)
+					}
+				})
 			})
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
 	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 	"github.com/bilvana/mixledger/internal/wallet/outbox"
 )
@@ -12,7 +13,7 @@ const (
 	// requestLifetimePackets bounds the requests whose answers the wallet can still interpret.
 	requestLifetimePackets = 12
 	// haltSlots is the number of slots without a new header after which the chain counts as halted.
-	haltSlots = 3
+	haltSlots = route.HaltSlots
 )
 
 // sentRequest is what the wallet must remember of a packet to read its answer.
@@ -68,7 +69,7 @@ func (w *wallet) buildRequest() (request []byte) {
 		w.noteLostLink()
 	}
 	// In a halt every resend would show the account to an exit again. The queue leaves as one merged transaction instead.
-	isHalted := w.isChainHalted(header)
+	isHalted := w.isChainHalted()
 	planned, isUrgent := w.selectQuery()
 	var items []outbox.Item
 	if !isUrgent && !isHalted {

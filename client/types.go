@@ -261,6 +261,9 @@ type Health struct {
 	Ready     bool `json:"ready"`
 	// Problem explains why Ready is false, or names a storage failure.
 	Problem string `json:"problem,omitempty"`
+	// IsNetworkDown is true once no entry has answered for several seconds. The phone cannot tell a blackout of the
+	// validators from a lack of signal.
+	IsNetworkDown bool `json:"network_down,omitempty"`
 	// IsForked is set for good after ErrFork. Outcomes and the balance may then be those of an abandoned chain.
 	IsForked bool `json:"forked,omitempty"`
 	// HasStorageFailure is set after ErrStorage, until the wallet is opened again. It then sends and learns nothing.

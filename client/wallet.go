@@ -76,6 +76,7 @@ type link interface {
 	GetNetworkTime() time.Time
 	GetFirstSessionTime() time.Time
 	GetWorkingSince() time.Time
+	CountSlotsWithoutBlock() uint64
 }
 
 // unlock releases the mutex, and starts the goroutine of the queued callbacks unless it is running. A callback never

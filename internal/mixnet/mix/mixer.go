@@ -258,6 +258,7 @@ func (m *Mixer) advance(now time.Time) time.Time {
 	m.applyLayerChange()
 	m.markReplacedMembers()
 	m.dispatchArrivals(now, arrivals)
+	m.announceResumption(now)
 	for _, step := range [...]func(time.Time) time.Time{
 		m.advanceExit, m.advanceFailover, m.advanceBatches, m.advanceDownlink, m.advanceLoops, m.advanceProbes,
 	} {

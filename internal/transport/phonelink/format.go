@@ -57,6 +57,8 @@ const (
 	// maxDatagramSize fits an MTU of 1,280 bytes with IPv6 and UDP headers.
 	maxDatagramSize = 1280 - 48
 
+	// InitiationSize is the size of a handshake's datagram without a cookie.
+	InitiationSize = initiationSize
 	// MaxHandshakeFrameSize keeps the response no larger than the initiation, so that a
 	// forged source address gains no amplification.
 	MaxHandshakeFrameSize = initiationSize - responseOverhead

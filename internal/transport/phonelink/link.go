@@ -266,6 +266,18 @@ func (l *Link) HasSeenBurst() bool { return len(l.channel.earlyCounters) > 0 }
 
 func (l *Link) isCoded() bool { return l.RTT() > codedLinkRTT && !l.channel.isStream }
 
+// ComputeSlotSize returns the bytes that a phone sends in a slot without loss: one frame of frameSize, and one
+// acknowledgement. Each datagram has headerSize bytes of IP and UDP headers. link may be nil.
+func ComputeSlotSize(link *Link, frameSize, headerSize int) int {
+	const ackPayloadSize = 2
+	overhead := headerSize + 1 + indexSize + counterSize + tagSize
+	frameBytes := overhead + 1 + frameSize
+	if link != nil && link.isCoded() {
+		frameBytes = shardCount * (overhead + 1 + (frameSize+dataShardCount)/dataShardCount)
+	}
+	return frameBytes + overhead + ackPayloadSize
+}
+
 // UseStream says that the datagrams travel over TCP, which repairs losses itself and delivers in order.
 // The lead then allows for one of its retransmissions, and frames are neither coded nor repeated early.
 func (l *Link) UseStream() { l.channel.isStream = true }

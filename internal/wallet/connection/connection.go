@@ -60,6 +60,8 @@ type Connection struct {
 	fork error
 	// heightAdvancedAt is when the verified height last rose.
 	heightAdvancedAt time.Time
+	// announcedHeight is that of the highest verified header that came in a frame without a reply.
+	announcedHeight uint64
 	// firstSessionAt is zero until an entry has accepted the phone.
 	firstSessionAt time.Time
 	// workingSince is the result of GetWorkingSince.
@@ -267,6 +269,7 @@ func (c *Connection) handleTransport(now time.Time, data []byte) bool {
 		return false
 	}
 	source.unansweredSince = time.Time{}
+	c.entries.budget.reset()
 	if now.Sub(lastReceiveTime) > c.genesis.Parameters.BlockInterval*5/4 {
 		source.resumedAt = now
 	}
@@ -303,7 +306,9 @@ func (c *Connection) handleFrame(now time.Time, source *session, frame []byte) e
 		source.SetBusy(source.leadSpread > 0)
 	}
 	if downlink.Proof != nil {
-		err = c.handleProof(now, source, *downlink.Proof)
+		if err = c.handleProof(now, source, *downlink.Proof); downlink.Reply == nil {
+			c.announcedHeight = max(c.announcedHeight, source.height)
+		}
 	}
 	if downlink.Reply != nil {
 		c.handleReply(downlink.Tag, downlink.Reply)

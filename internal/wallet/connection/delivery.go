@@ -255,13 +255,9 @@ func (c *Connection) lacksHeaders(now time.Time) bool {
 	return c.hasHeaderTimedOut(now, c.heightAdvancedAt) || len(probes) > 0 && c.hasHeaderTimedOut(now, probes[0].sentAt)
 }
 
-// isOffline reports that a search has had no answer to its lookups. They go to random validators, so faulty entries
+// isOffline reports that a search has had no answer to its polls. Some go to random validators, so faulty entries
 // cannot imitate that.
-func (c *Connection) isOffline() bool {
-	state := &c.entries
-	return state.mode == searchBackups && state.standby == nil && state.searchRound > promptRoundCount+2 &&
-		state.lookupsPausedUntil.IsZero()
-}
+func (c *Connection) isOffline() bool { return c.isNetworkDown() && c.entries.answeredSockets == 0 }
 
 // isStale reports that an event that is due once per slot last happened over two and a half slots ago.
 func (c *Connection) isStale(now, lastTime time.Time) bool {

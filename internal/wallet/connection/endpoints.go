@@ -5,8 +5,6 @@ import (
 	"net/netip"
 	"slices"
 	"time"
-
-	"github.com/bilvana/mixledger/internal/transport/udp"
 )
 
 const (
@@ -39,6 +37,13 @@ const (
 	bothSockets = primarySocket | fallbackSocket
 )
 
+func (e endpoint) getSocket() socketSet {
+	if e.isFallback {
+		return fallbackSocket
+	}
+	return primarySocket
+}
+
 // fallbackState is the part of entrySelector that chooses among addresses and sockets.
 type fallbackState struct {
 	// reachedAddress is where the last response came from. Its family is tried first.
@@ -51,15 +56,6 @@ type fallbackState struct {
 
 	udpRetryAt    time.Time
 	udpRetrySlots int
-}
-
-func (c *Connection) sendDatagram(to endpoint, data []byte) {
-	c.usage.BytesSent += uint64(udp.Datagram{Address: to.address, Data: data}.WireSize())
-	socket := c.socket
-	if to.isFallback {
-		socket = c.fallback
-	}
-	socket.send(c.eventTime, to, data)
 }
 
 // listEndpoints returns where to send a request for hostPort. The first goes to the likeliest address.

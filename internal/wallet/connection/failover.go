@@ -86,6 +86,8 @@ type entrySelector struct {
 	silenceState
 	fallbackState
 	lookupState
+	pollState
+	budget        byteBudget
 	statusQueries []statusQuery
 	// unavailable holds the entries that have said so in this search mode.
 	unavailable chain.Bitmap
@@ -309,7 +311,7 @@ func (c *Connection) enterSearchMode(now time.Time, mode searchMode) {
 	case searchIsolated:
 		state.searchAt = now.Add(max(min(state.searchSpread, state.decideAt.Sub(now)-2*c.getResponseTimeout()), 0))
 	case searchBackups:
-		state.searchAt, state.lookupsPausedUntil = now.Add(c.resolveContention(now)), time.Time{}
+		state.searchAt, state.lookupsPausedUntil, state.pollState = now.Add(c.resolveContention(now)), time.Time{}, pollState{}
 		if silent := state.current; silent != nil && !silent.isConfirmed && !silent.endpoint.isFallback {
 			state.unconfirmedCount++
 		}

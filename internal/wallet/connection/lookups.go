@@ -11,12 +11,10 @@ import (
 // download has its own buffer and counts only once it is verified, so a false one delays nothing.
 
 const (
-	// lookupsPerRound members are asked in each round of a search.
-	lookupsPerRound = 3
 	// protectedLookupCount of the oldest lookups are never replaced, since a long download takes many rounds.
 	protectedLookupCount = 12
 	// maxLookups adds what one round can start, over both sockets.
-	maxLookups = protectedLookupCount + lookupsPerRound*maxAddressesPerRound*2
+	maxLookups = protectedLookupCount + backupsPerRound*maxAddressesPerRound*2
 	// lookupPauseSlots is the pause after a validator has said that the phone's roster is current.
 	lookupPauseSlots = 3
 )
@@ -49,7 +47,7 @@ func (c *Connection) repeatLookups(now time.Time) {
 	for _, pending := range state.lookups {
 		if pending.hasProgress {
 			pending.hasProgress, pending.roundAt = false, now
-			c.sendDatagram(pending.to, pending.BuildRequest())
+			c.transmit(pending.to, pending.BuildRequest())
 		}
 	}
 }
@@ -62,36 +60,23 @@ func (c *Connection) startLookup(now time.Time, to endpoint) {
 		state.lookups = slices.Delete(state.lookups, protectedLookupCount, protectedLookupCount+1)
 	}
 	state.lookups = append(state.lookups, pending)
-	c.sendDatagram(to, pending.BuildRequest())
+	c.sendDatagram(to, pending.BuildRequest(), priorityLookup)
 }
 
-// sendLookups repeats the downloads that make progress, and starts some at other validators.
-func (c *Connection) sendLookups(now time.Time, sockets socketSet) {
+// takeUnaskedMember returns the address of a random member, each once in a pass.
+func (c *Connection) takeUnaskedMember() string {
 	state, roster := &c.entries, c.lightClient.GetView().Roster
-	c.repeatLookups(now)
-	if now.Before(state.lookupsPausedUntil) {
-		return
-	}
 	if len(state.unasked) == 0 {
 		for id := range roster.Occupied().All() {
-			state.unasked = slices.Insert(
-				state.unasked,
-				c.entries.random.IntN(len(state.unasked)+1),
-				roster.Members[id].Address,
-			)
+			state.unasked = slices.Insert(state.unasked, state.random.IntN(len(state.unasked)+1), roster.Members[id].Address)
 		}
 	}
-	count := min(lookupsPerRound, len(state.unasked))
-	selected := slices.Clone(state.unasked[:count])
-	state.unasked = state.unasked[count:]
-	for _, hostPort := range state.unasked[:min(lookupsPerRound, len(state.unasked))] {
+	selected := state.unasked[0]
+	state.unasked = state.unasked[1:]
+	for _, hostPort := range state.unasked[:min(backupsPerRound, len(state.unasked))] {
 		c.config.Network.Resolver.Get(hostPort, false) // Resolves the next round's names.
 	}
-	for _, hostPort := range selected {
-		for _, to := range c.listEndpoints(hostPort, true, sockets) {
-			c.startLookup(now, to)
-		}
-	}
+	return selected
 }
 
 // handleLookupResponse reports whether data answered a lookup.
@@ -117,7 +102,7 @@ func (c *Connection) handleLookupResponse(now time.Time, data []byte) bool {
 		pending.Lookup = phonelink.NewLookup(pending.epoch)
 	}
 	pending.hasProgress, pending.hasValidPrefix = true, !isFinished
-	c.sendDatagram(pending.to, pending.BuildRequest())
+	c.transmit(pending.to, pending.BuildRequest()) // A certified header has shown that the download is needed.
 	return true
 }
 
@@ -138,6 +123,7 @@ func (c *Connection) adoptTransition(now time.Time, transition []byte) bool {
 		_ = c.handleProof(now, current, *current.latestProof) // Otherwise the entry would seem to be behind.
 	}
 	c.rankEntries(now)
+	state.budget.reset()
 	// The delay lets the next transition arrive first.
 	state.unasked, state.standby, state.searchRound, state.searchAt = nil, nil, 0, now.Add(c.getResponseTimeout())
 	return true

@@ -28,6 +28,8 @@ const (
 	queryHeight
 	// queryPath checks that the largest datagrams pass over UDP, in both directions.
 	queryPath
+	// queryRoster precedes a lookup at a member of any layer.
+	queryRoster
 )
 
 type statusQuery struct {
@@ -40,10 +42,14 @@ type statusQuery struct {
 
 func (c *Connection) sendStatusQuery(hostPort string, query statusQuery, sockets socketSet) {
 	state := &c.entries
-	for _, to := range c.listEndpoints(hostPort, true, sockets) {
+	endpoints := c.listEndpoints(hostPort, true, sockets)
+	if c.isPolling() {
+		endpoints = endpoints[:min(len(endpoints), 1)] // Their order is random.
+	}
+	for _, to := range endpoints {
 		query.to, query.request = to, phonelink.NewStatusRequest(query.purpose == queryPath)
 		state.statusQueries = append(state.statusQueries, query)
-		c.sendDatagram(to, slices.Clone(query.request)) // A cookie may change it.
+		c.sendDatagram(to, slices.Clone(query.request), priorityPoll) // A cookie may change it.
 	}
 	state.statusQueries = slices.Delete(state.statusQueries, 0, max(len(state.statusQueries)-maxStatusQueries, 0))
 }
@@ -88,6 +94,10 @@ func (c *Connection) handleStatusResponse(now time.Time, data []byte) bool {
 
 func (c *Connection) handleStatus(now time.Time, query statusQuery, status phonelink.PeerStatus) {
 	state := &c.entries
+	if c.reachesNoEntry() && (query.purpose == queryAvailability || query.purpose == queryRoster) {
+		c.handlePollResponse(now, query, status)
+		return
+	}
 	if query.purpose == queryHeight {
 		if !c.needsHeightQueries(now) || !state.current.isBehind(status.Height) {
 			return
@@ -112,11 +122,7 @@ func (c *Connection) handleStatus(now time.Time, query statusQuery, status phone
 		state.unavailable.Set(state.ranking[index])
 		return
 	}
-	sockets := primarySocket
-	if query.to.isFallback {
-		sockets = fallbackSocket
-	}
-	c.startHandshake(now, state.ranking[index], sockets)
+	c.startHandshake(now, state.ranking[index], query.to.getSocket())
 	for _, pending := range state.attempts {
 		if query.purpose == queryHeight && pending.linkKey == query.linkKey {
 			pending.provesHeight = true

@@ -248,6 +248,9 @@ func (c *Connection) sendOnion(now time.Time, sent outgoingOnion, deadline time.
 		})
 	}
 	frame = uplink.Encode()
+	if c.reachesNoEntry() && c.entries.searchRound > promptRoundCount {
+		deadline = now // Retransmissions would take the budget of the next packets.
+	}
 	if drawn.IsBatched {
 		boundary := deadline.Add(-c.getParameters().MeanHopDelay)
 		c.recordSend(now, c.entries.current.SendWithinLead(now, frame, boundary, deadline))

@@ -82,16 +82,17 @@ func (c *Connection) sendSearchRound(now time.Time) time.Duration {
 		if round > 0 && state.standby == nil {
 			c.workingSince = time.Time{}
 		}
+		if round > promptRoundCount && state.standby == nil {
+			c.sendPolls(now, targetSockets)
+			return computeBackoff(timeout, max(interval*pollPercent/100, timeout))
+		}
 		if c.shouldQueryTarget(now) {
 			c.queryEntry(state.ranking[0], queryAvailability, targetSockets)
 		} else {
-			c.startHandshake(now, state.ranking[0], targetSockets)
+			c.tryEntry(now, state.ranking[0], targetSockets)
 		}
 		for _, backup := range c.selectBackups(now) {
-			c.startHandshake(now, backup, backupSockets)
-		}
-		if round > promptRoundCount && state.standby == nil {
-			c.sendLookups(now, backupSockets)
+			c.tryEntry(now, backup, backupSockets)
 		}
 		// An entry can keep the phone in this mode, with probes paused, by being heard once in each slot.
 		if round == 0 && (c.lacksHeaders(now) && c.sendsOldHeaders(now) || c.avoidsCurrentEntry()) {
@@ -155,9 +156,18 @@ func (c *Connection) selectBackups(now time.Time) (selected []chain.ValidatorID)
 
 // startHandshake repeats the pending attempt for entry, or starts one.
 func (c *Connection) startHandshake(now time.Time, entry chain.ValidatorID, sockets socketSet) {
+	member := &c.lightClient.GetView().Roster.Members[entry]
+	c.sendInitiations(now, entry, c.listEndpoints(member.Address, c.findAttempt(member.LinkKey) >= 0, sockets)...)
+}
+
+func (c *Connection) findAttempt(linkKey chain.Key) int {
+	return slices.IndexFunc(c.entries.attempts, func(pending *attempt) bool { return pending.linkKey == linkKey })
+}
+
+// sendInitiations is startHandshake for the given endpoints of entry.
+func (c *Connection) sendInitiations(now time.Time, entry chain.ValidatorID, endpoints ...endpoint) {
 	state, member := &c.entries, &c.lightClient.GetView().Roster.Members[entry]
-	index := slices.IndexFunc(state.attempts, func(pending *attempt) bool { return pending.linkKey == member.LinkKey })
-	endpoints := c.listEndpoints(member.Address, index >= 0, sockets)
+	index := c.findAttempt(member.LinkKey)
 	if len(endpoints) == 0 {
 		return
 	}
@@ -182,7 +192,7 @@ func (c *Connection) startHandshake(now time.Time, entry chain.ValidatorID, sock
 	pending := state.attempts[index]
 	for _, to := range endpoints {
 		pending.endpoints = append(pending.endpoints, to)
-		c.sendDatagram(to, pending.BuildInitiation(now))
+		c.sendDatagram(to, pending.BuildInitiation(now), priorityHandshake)
 	}
 }
 
@@ -190,13 +200,13 @@ func (c *Connection) startHandshake(now time.Time, entry chain.ValidatorID, sock
 func (c *Connection) handleChallenge(now time.Time, data []byte) bool {
 	for _, query := range c.entries.statusQueries {
 		if query.request.AcceptChallenge(data) {
-			c.sendDatagram(query.to, query.request)
+			c.sendDatagram(query.to, query.request, priorityPoll)
 			return true
 		}
 	}
 	for _, pending := range c.entries.lookups {
 		if pending.AcceptChallenge(data) {
-			c.sendDatagram(pending.to, pending.BuildRequest())
+			c.sendDatagram(pending.to, pending.BuildRequest(), priorityLookup)
 			return true
 		}
 	}
@@ -206,7 +216,7 @@ func (c *Connection) handleChallenge(now time.Time, data []byte) bool {
 		}
 		if to := pending.endpoints[phonelink.GetRepeatNumber(data)]; len(pending.endpoints) < phonelink.MaxRepeats {
 			pending.endpoints = append(pending.endpoints, to)
-			c.sendDatagram(to, pending.BuildInitiation(now))
+			c.sendDatagram(to, pending.BuildInitiation(now), priorityHandshake)
 		}
 		return true
 	}
@@ -242,12 +252,13 @@ func (c *Connection) handleResponse(now time.Time, data []byte) bool {
 	candidate := &session{
 		Link: link, entry: answered.entry, linkKey: answered.linkKey, endpoint: to,
 		deliveryState: c.newDeliveryState(now, answered.linkKey),
-		send:          func(data []byte) { c.sendDatagram(to, data) },
+		send:          func(data []byte) { c.sendDatagram(to, data, priorityOnion) },
 	}
 	if c.handleFrame(now, candidate, handshakeFrame) != nil {
 		c.usage.Drops++
 		return true
 	}
+	state.budget.reset()
 	c.evaluateCandidateSession(now, candidate)
 	return true
 }

@@ -14,6 +14,7 @@ const commitAllowance = 2000 * time.Millisecond
 // Status describes a Connection. client.Health documents the fields that it shares.
 type Status struct {
 	Connected, Ready bool
+	IsNetworkDown    bool
 	Problem          string
 	Entry            int
 	UsesFallback     bool
@@ -75,6 +76,8 @@ func (c *Connection) GetStatus() Status {
 		status.Problem = "the device token has expired; request a new one from a registrar"
 	case !status.Connected && errors.Is(state.refusal, token.ErrInvalid):
 		status.Problem = "the device token is not valid on this network"
+	case c.isNetworkDown():
+		status.IsNetworkDown, status.Problem = true, "the network is down or out of reach"
 	case !status.Connected:
 		status.Problem = "no entry has accepted a connection"
 	case c.lightClient.GetRequest().Urgent:
@@ -125,6 +128,21 @@ func (c *Connection) GetLatestHeader() (chain.Header, []chain.Transition) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.lightClient.Header(), c.lightClient.ListTransitions()
+}
+
+// CountSlotsWithoutBlock returns the age of the latest header by the entry's clock. It ignores one of the present slot
+// that came only with a reply, because the next packet must not depend on that.
+func (c *Connection) CountSlotsWithoutBlock() uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.entries.current == nil {
+		return 0
+	}
+	slot, header := c.genesis.GetSlot(c.entries.current.ToNetworkTime(time.Now())), c.lightClient.Header()
+	if count := len(c.headers); header.Slot >= slot && header.Height > c.announcedHeight && count > 1 {
+		header = c.headers[count-2].proof.Header
+	}
+	return slot - min(slot, header.Slot)
 }
 
 // GetParameters returns the parameters of the latest verified roster.

@@ -46,6 +46,7 @@ func (c *Connection) waitForArrivals() {
 // the timer's goroutine has not run yet.
 func (c *Connection) beginArrival(arrivalTime time.Time) time.Time {
 	if c.sendDelay == 0 {
+		c.eventTime = arrivalTime
 		return arrivalTime
 	}
 	if !c.wakeAt.IsZero() && c.wakeAt.Before(arrivalTime) {

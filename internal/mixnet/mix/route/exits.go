@@ -10,6 +10,9 @@ import (
 // MaxFreshExits is the number of payload packets in a row that draw a fresh exit although none has been answered.
 const MaxFreshExits = 3
 
+// HaltSlots is the number of slots without a block after which the chain counts as halted.
+const HaltSlots = 3
+
 // ExitSelector selects the exits of a phone's payload packets, real and cover alike. The zero value is ready.
 //
 // An entry that withholds replies makes a payment be resent dozens of times, and fresh exits would soon include one that
