@@ -75,7 +75,7 @@ func TestPhoneThatReachesNoEntrySendsAtMostHalfMoreAndResumesAtOnce(t *testing.T
 }
 
 func TestPhoneResumesWithinSecondsAfterAnOutageOfAnyLength(t *testing.T) {
-	runNetwork(t, 8, nil, func(n *testNetwork) {
+	runNetwork(t, 8, disableLoops, func(n *testNetwork) {
 		phone := n.newPhone(0, lossless)
 		phone.settings.TimingSeed = [32]byte{1}
 		fallback := phone.addFallback()
@@ -98,7 +98,7 @@ func TestPhoneResumesWithinSecondsAfterAnOutageOfAnyLength(t *testing.T) {
 }
 
 func TestPhoneLeavesAnEntryThatDoesNotReturnFromABlackout(t *testing.T) {
-	runNetwork(t, 8, nil, func(n *testNetwork) {
+	runNetwork(t, 8, disableLoops, func(n *testNetwork) {
 		phone := n.connectPhone(0, lossless)
 		home := phone.GetStatus().Entry
 		n.setDead(len(n.Validators), true)
