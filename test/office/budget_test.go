@@ -22,7 +22,10 @@ func (m *machine) listStatementFlags(arguments []string) []string {
 	}
 	genesis, err := chain.LoadGenesis(m.cluster.GenesisPath)
 	requireNoError(m.t, err)
-	currency, path := amount.GetCurrency(genesis), filepath.Join(m.directory, arguments[2])
+	currency, path := amount.GetCurrency(genesis), arguments[2]
+	if !filepath.IsAbs(path) {
+		path = filepath.Join(m.directory, path)
+	}
 	var outputs []ledger.Output
 	if arguments[0] == "payout" {
 		list, err := payout.ReadFile(path, payout.Options{Currency: currency})
