@@ -1,5 +1,7 @@
 # Rows that a clerk had cancelled were paid
 
+The word lists of this entry, and their tests, end with commit 406d9f0; stated-totals.md has what replaced them.
+
 **Found by** language-model testers. A row with a struck-through name was paid. Hidden rows, comments and conditional formats were known cases.
 
 **Cause.** Only the fonts of the account and the amount were read.

@@ -1,5 +1,7 @@
 # A list in another currency was paid in the network's
 
+The word lists of this entry, and their tests, end with commit 406d9f0; stated-totals.md has what replaced them.
+
 **Found by** language-model testers. 28,500 shillings paid 28,500.00 USD under the title "Currency: SOS", with the number format `Ksh`, with the footer "Total (KES)", and with `Amount` beside `Amount (USD)`. The last two were only checked, not paid.
 
 **Cause.** The reader looked for known spellings in known positions, kept one statement, and took everything else for no currency.

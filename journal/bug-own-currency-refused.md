@@ -1,5 +1,7 @@
 # Lists in the network's own currency were refused
 
+The word lists of this entry, and their tests, end with commit 406d9f0; stated-totals.md has what replaced them.
+
 **Found by** a language-model tester. LibreOffice's default currency format was refused in 24 of 91 locales. So were "Amounts in USD before fees" and a currency column with `840`.
 
 **Cause.** LibreOffice has locale IDs of its own, and the vocabulary lacked symbols such as `F`, `G` and `S/`.

@@ -1,5 +1,7 @@
 # Misreadings of a payout file's title and footer
 
+The word lists of this entry, and their tests, end with commit 406d9f0; stated-totals.md has what replaced them.
+
 **Found by** a language-model tester, with the `payout` commands.
 
 | how it showed | cause | fix | test |

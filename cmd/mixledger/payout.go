@@ -127,6 +127,9 @@ func (c *payoutApproveCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if comparison == nil && c.session == nil && proposal.Replaces == nil && len(proposal.Approvals) == 0 {
+			printNotes([]string{"offline, the rows are compared with the previous payout only if you pass its proposal with --previous"})
+		}
 		return c.approveProposal(ctx, proposal, c.Proposal, comparison.ListNotes(c.currency)...)
 	})
 }

@@ -67,7 +67,7 @@ func (a Action) IsPayoutApproval() bool { return a.Kind.IsPayoutApproval() }
 
 // Equal reports whether a and other ask for the same, whatever approval they replace.
 func (a Action) Equal(other Action) bool {
-	return (a.Kind == other.Kind || a.IsPayoutApproval() && other.IsPayoutApproval()) && a.Account == other.Account &&
+	return a.Kind == other.Kind && a.Account == other.Account &&
 		slices.Equal(a.listRepeatedIDs(), other.listRepeatedIDs()) &&
 		payout.DeriveID(a.PayoutName) == payout.DeriveID(other.PayoutName) && slices.Equal(a.Payers, other.Payers) &&
 		slices.Equal(a.Keys, other.Keys) && slices.Equal(a.Outputs, other.Outputs) && slices.Equal(a.RoleChanges, other.RoleChanges)
