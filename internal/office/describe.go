@@ -67,6 +67,10 @@ func (p *Proposal) Describe(genesis *chain.Genesis) string {
 		d.addLine("Take from", "%s, %s", ledger.FormatAccount(p.Account), d.formatTotal(p.Outputs))
 		d.addLine("Return to", "%s", ledger.FormatAccount(p.Outputs[0].Recipient))
 	default:
+		if p.IsSettlement() {
+			d.addLine("Rows", "%d", len(p.Outputs))
+			d.addLine("Total", "%s", d.formatTotal(p.Outputs))
+		}
 		for _, output := range p.Outputs {
 			d.addLine("Account", "%s, %s", ledger.FormatAccount(output.Recipient), d.currency.FormatWithCode(output.Amount))
 		}

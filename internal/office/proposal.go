@@ -65,6 +65,9 @@ func NewPayoutAction(name string, payers []uint32, list *payout.List) Action {
 // IsPayoutApproval reports whether the action approves a payout, in any format.
 func (a Action) IsPayoutApproval() bool { return a.Kind.IsPayoutApproval() }
 
+// IsSettlement reports whether the action redeems from several accounts. Each is a transaction with its own outcome.
+func (a Action) IsSettlement() bool { return a.Kind == ledger.KindRedeem && len(a.Outputs) > 1 }
+
 // Equal reports whether a and other ask for the same, whatever approval they replace.
 func (a Action) Equal(other Action) bool {
 	return a.Kind == other.Kind && a.Account == other.Account &&
@@ -117,10 +120,16 @@ func (p *Proposal) listUnsigned() []ledger.UnsignedTransaction {
 	for _, key := range p.Keys {
 		base.Keys = append(base.Keys, key)
 	}
+	var contents []ledger.UnsignedTransaction
+	if p.IsSettlement() && !p.IsObsolete() {
+		for base.Outputs = range slices.Chunk(p.Outputs, 1) {
+			contents = append(contents, base)
+		}
+		return contents
+	}
 	if len(p.Outputs) == 0 || !p.IsPayoutApproval() {
 		return []ledger.UnsignedTransaction{base}
 	}
-	var contents []ledger.UnsignedTransaction
 	for base.Outputs = range slices.Chunk(p.Outputs, ledger.MaxRows) {
 		contents = append(contents, base)
 	}
@@ -275,7 +284,7 @@ func (p *Proposal) checkPayoutRows() error {
 		return fmt.Errorf("the action %q replaces nothing; the file was modified", p.Kind)
 	case p.Replaces != nil:
 		return errors.Join(checkAscending(p.Outputs), checkAscending(p.Replaces.Outputs))
-	case p.IsPayoutApproval():
+	case p.IsPayoutApproval() || p.IsSettlement() && !p.IsObsolete():
 		return checkAscending(p.Outputs)
 	}
 	return nil

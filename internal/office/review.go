@@ -52,6 +52,7 @@ func (o *Office) ReviewAction(ctx context.Context, action Action) (notes []strin
 	switch err = o.checkPayoutAction(ctx, action, record); {
 	case err != nil:
 		return nil, err
+	case action.IsSettlement(): // The ledger rejects a repeated row alone, so none holds up the others.
 	case action.changesSupply():
 		notes, err = o.reviewSupplyChange(ctx, action)
 	case action.IsPayoutApproval():
