@@ -1,4 +1,5 @@
 # Example Prometheus alert rules. They assume a scrape job named mixledger.
+# "for" starts again whenever a fault pauses, so the rules with count_over_time add up its samples of 15 s instead.
 groups:
   - name: mixledger
     rules:
@@ -12,16 +13,19 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "The validator is cut off, degraded, catching up or abstaining, or blocks or payments have stopped. /readyz says which."}
+      - alert: MixledgerValidatorUnstable
+        expr: count_over_time((max without () (up{job="mixledger"} == 0 or mixledger_ready == 0))[15m:15s]) > 8
+        labels: {severity: warning}
+        annotations: {summary: "The validator was down or not ready for over 2 of the last 15 minutes. Check its power supply and link."}
       - alert: MixledgerBlocksStopped
         expr: mixledger_halted == 1
         for: 0m
         labels: {severity: critical}
         annotations: {summary: "This validator has seen no block for four and a half slots. Payments are delayed, not lost."}
       - alert: MixledgerMemberDown
-        expr: mixledger_member_down == 1
-        for: 2m
+        expr: count_over_time((max without (state) (mixledger_member_down))[15m:15s]) > 8
         labels: {severity: warning}
-        annotations: {summary: "Validator {{ $labels.member }} is {{ $labels.state }}."}
+        annotations: {summary: "Validator {{ $labels.member }} was unreachable, abstaining or degraded for over 2 of the last 15 minutes."}
       - alert: MixledgerQuorumMarginLow
         expr: mixledger_tolerated_failures < 1 or mixledger_quorum_margin_ratio < 0.1
         for: 1m
@@ -38,10 +42,21 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "A mix or a link drops or delays packets, which can be an attack on senders."}
       - alert: MixledgerMemberDegraded
-        expr: mixledger_degraded_members > 0
-        for: 2m
+        expr: count_over_time((mixledger_degraded_members > 0)[15m:15s]) > 8
         labels: {severity: warning}
         annotations: {summary: "A validator answers but loses, delays or drops traffic. The status page names it."}
+      - alert: MixledgerDroppers
+        expr: count_over_time((mixledger_bypassed_mixes > 0)[15m:15s]) > 4
+        labels: {severity: warning}
+        annotations: {summary: "A mix of the next layer loses this validator's test packets. The status names it under Droppers."}
+      - alert: MixledgerHostUnsafe
+        expr: mixledger_host_warnings > 0
+        labels: {severity: warning}
+        annotations: {summary: "The socket buffer is small, or keys can reach swap. The status says what to change."}
+      - alert: MixledgerSocketOverflows
+        expr: increase(mixledger_drops_total{reason="socket/socket_receive_overflow"}[15m]) > 100
+        labels: {severity: warning}
+        annotations: {summary: "The kernel discards datagrams before the validator reads them. Check the CPU and the socket buffer."}
       - alert: MixledgerMixLate
         expr: mixledger_mix_lateness_p99_seconds > 0.2
         for: 5m

@@ -15,6 +15,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/base/heapreserve"
 	"github.com/bilvana/mixledger/internal/base/logqueue"
+	"github.com/bilvana/mixledger/internal/base/secretmemory"
 	"github.com/bilvana/mixledger/internal/node"
 	"github.com/bilvana/mixledger/internal/node/operator"
 )
@@ -35,9 +36,10 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 	return c.runValidator(ctx, func(*node.Environment) error { return nil })
 }
 
-// runValidator runs the validator in the environment that adjust leaves. No reader of its log can stop or block it.
+// runValidator runs the validator in the environment that adjust leaves. No reader of its log, and no closed
+// terminal, can stop or block it.
 func (c *nodeCommand) runValidator(ctx context.Context, adjust func(*node.Environment) error) (err error) {
-	signal.Ignore(syscall.SIGPIPE)
+	signal.Ignore(syscall.SIGPIPE, syscall.SIGHUP)
 	logWriter := logqueue.NewWriter(os.Stderr)
 	defer func() {
 		if !logWriter.Drain(logDrainTimeout) && err != nil {
@@ -48,6 +50,9 @@ func (c *nodeCommand) runValidator(ctx context.Context, adjust func(*node.Enviro
 	environment := node.NewEnvironment(slog.New(slog.NewTextHandler(logWriter, &slog.HandlerOptions{Level: c.LogLevel})), getVersion())
 	environment.ReserveHeap, environment.CollectGarbage = heapreserve.Reserve, heapreserve.CollectIfUsed
 	environment.AllowsVolatileStorage = c.AllowVolatileStorage
+	if err := secretmemory.Protect(); err != nil {
+		environment.SwapProblem = err.Error()
+	}
 	if err := adjust(&environment); err != nil {
 		return err
 	}

@@ -28,6 +28,8 @@ type Config struct {
 	// MaxDatagramSize is the largest UDP payload that path MTU discovery tries towards other validators; 0 fits
 	// an MTU of 1,500 B. A larger value saves CPU on links that carry it. See journal/separate-machines.md.
 	MaxDatagramSize int `toml:"max_datagram_size,omitempty"`
+	// LANAddresses holds, by member name, a further address of a validator behind the same router.
+	LANAddresses map[string]netip.AddrPort `toml:"lan_addresses,omitempty"`
 }
 
 // GetDefaultConfig returns the settings of a validator whose public address is host:port.
@@ -82,6 +84,11 @@ func (c Config) Validate() error {
 	for _, field := range addresses {
 		if _, err := netip.ParseAddrPort(field[1]); err != nil {
 			return fmt.Errorf("%s: %q is not an IP address and port", field[0], field[1])
+		}
+	}
+	for name, address := range c.LANAddresses {
+		if address.Port() == 0 {
+			return fmt.Errorf("lan_addresses.%s: value has no IP address and port", name)
 		}
 	}
 	if !(c.UplinkMbit >= 1 && c.UplinkMbit <= 100_000) {

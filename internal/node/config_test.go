@@ -40,6 +40,8 @@ func TestWrongConfigIsRefusedWithItsKey(t *testing.T) {
 		{"uplink_mbit_s = 20.0", "uplink_mbit_s = 0", "uplink_mbit_s: 0 is not from 1"},
 		{"uplink_mbit_s = 20.0", "uplink_mbit_s = 'fast'", "uplink_mbit_s"},
 		{"0.0.0.0:7400", "7400", `listen: "7400" is not an IP address and port`},
+		{"format = 1", "format = 1\nlan_addresses = {north = '192.168.1.5'}", "lan_addresses"},
+		{"format = 1", "format = 1\nlan_addresses = {north = ''}", "lan_addresses.north"},
 		{"format = 1", "format = 2", "format: value is 2"},
 	} {
 		directory := initTestDirectory(t)

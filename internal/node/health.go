@@ -41,6 +41,10 @@ type MemberStatus struct {
 	PortClosed  bool   `json:"port_closed,omitempty"`
 	// LacksLinkToLayer is an adjacent layer with mixes, none of which has a link to the member by their claims, or 0.
 	LacksLinkToLayer uint8 `json:"lacks_link_to_layer,omitempty"`
+	// PortTranslated reports that a third of the stake claims to hear the member from another port than the roster's.
+	PortTranslated bool `json:"port_translated,omitempty"`
+	// LinkProblem is the likely reason why this validator does not reach the member, or is empty.
+	LinkProblem string `json:"link_problem,omitempty"`
 }
 
 // listNames returns the names of the members in state.
@@ -154,7 +158,8 @@ func (s *Status) findProblem() string {
 	case s.Name == "":
 		return "waiting to join: not a member of the roster at this height"
 	case len(s.listNames(MemberUnreachable)) == len(s.Members)-1 && !s.isQuorum(s.ReachableStake):
-		return "cut off: it reaches no other validator"
+		return "cut off: it reaches no other validator; if they run, check its link and firewall, " +
+			"and that its address in the roster is its public one, which a provider's NAT can change"
 	case 3*s.ReachableStake < s.TotalStake:
 		return fmt.Sprintf("cut off or halted, no quorum: it reaches only stake %d of %d", s.ReachableStake,
 			s.TotalStake)

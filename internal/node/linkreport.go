@@ -28,16 +28,17 @@ type linkReport struct {
 	rosterEpoch  uint32
 	unreachable  chain.Bitmap
 	isPortClosed bool
+	translated   chain.Bitmap // the reachable members whose source port is not the roster's
 }
 
 func (r linkReport) encode() []byte {
 	buffer := binary.BigEndian.AppendUint32([]byte{byte(protocol.KindLinkReport)}, r.rosterEpoch)
-	return wire.AppendBool(r.unreachable.Append(buffer), r.isPortClosed)
+	return r.translated.Append(wire.AppendBool(r.unreachable.Append(buffer), r.isPortClosed))
 }
 
 func readLinkReport(reader *wire.Reader) linkReport {
 	reader.Uint8()
-	return linkReport{reader.Uint32(), chain.ReadBitmap(reader), reader.Bool()}
+	return linkReport{reader.Uint32(), chain.ReadBitmap(reader), reader.Bool(), chain.ReadBitmap(reader)}
 }
 
 type receivedLinkReport struct {
@@ -103,6 +104,7 @@ func (n *Node) sendLinkReports(ctx context.Context) error {
 		}
 		state, reachable := n.chainState.Load(), n.watcher.GetReachable()
 		report := linkReport{unreachable: state.Directory.Roster.Occupied().Subtract(reachable), isPortClosed: n.transport.monitor.IsPortClosed()}
+		report.translated = n.listTranslatedPeers(reachable)
 		if report.unreachable.Clear(state.Self); report != (linkReport{}) {
 			report.rosterEpoch = state.Directory.Roster.Epoch
 		}

@@ -9,12 +9,23 @@ import (
 // readAvailableMemory returns the bytes that the host can give without swapping, and at most GOMEMLIMIT.
 func readAvailableMemory() int64 {
 	limit := debug.SetMemoryLimit(-1)
-	if proc, err := procfs.NewDefaultFS(); err == nil {
-		if memory, err := proc.Meminfo(); err == nil && memory.MemAvailableBytes != nil {
-			return min(limit, int64(*memory.MemAvailableBytes))
-		}
+	if available := readMemoryInfo().MemAvailableBytes; available != nil {
+		return min(limit, int64(*available))
 	}
 	return limit
+}
+
+func hasSwap() bool {
+	size := readMemoryInfo().SwapTotalBytes
+	return size != nil && *size > 0
+}
+
+// readMemoryInfo returns nil fields on a system without /proc/meminfo.
+func readMemoryInfo() (info procfs.Meminfo) {
+	if proc, err := procfs.NewDefaultFS(); err == nil {
+		info, _ = proc.Meminfo()
+	}
+	return info
 }
 
 // estimateBlockMemory returns the heap that a validator uses for the largest block that it should expect: half of the

@@ -66,6 +66,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	emit("peers", "Validators with an established link.", float64(status.ConnectedPeers), nil)
 	emit("phones", "Connected phones.", float64(status.PhoneCount), nil)
 	emit("phone_port_closed", "1 if this entry admits no datagram from a host that it has not sent to.", convertBool(status.PhoneAccess.PortClosed), nil)
+	emit("host_warnings", "Settings of the host that the validator could not correct.", float64(len(status.listHostRows())), nil)
 	emit("mix_queue_depth", "Packets held at the start of the slot.", float64(status.Mix.QueueDepth), nil)
 	emit("mix_lateness_p99_seconds", "99th percentile of mix departure lateness over the last 30 to 60 s.", status.RecentLatenessP99.Seconds(), nil)
 	emit("loop_failure_ratio", "Share of the last six slots' loops and probes that failed without a suspect on their path.", status.Mix.Loops.FailureRatio, nil)

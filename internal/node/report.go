@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/transport/peerwatch"
+	"github.com/bilvana/mixledger/internal/transport/udp"
 )
 
 // Thresholds of a warning. deploy/alerts.yml uses the same values.
@@ -134,12 +135,30 @@ func (s *Status) listNetworkRows() []ReportRow {
 		{"Degraded", formatNames(suspects), len(suspects) > 0},
 		{"Droppers", formatNames(bypassed), len(bypassed) > 0},
 	}
+	rows = append(rows, s.listRouterRows()...)
 	for index, layer := range s.Layers {
 		text := fmt.Sprintf("%d of %d live", layer.Live, layer.Members)
 		rows = append(rows, ReportRow{fmt.Sprintf("Layer %d", index+1), text,
 			100*layer.Live < minLivePercent*layer.Members})
 	}
 	return rows
+}
+
+// listHostRows returns a warning for each setting of the host that the validator could not correct.
+func (s *Status) listHostRows() (rows []ReportRow) {
+	if s.hasSmallSocketBuffer() {
+		rows = append(rows, ReportRow{"Socket buffer", fmt.Sprintf(
+			"%d B, so a pause loses datagrams; set net.core.rmem_max and wmem_max to %d as deploy/mixledger.service does, and restart",
+			s.SocketBufferBytes, udp.SocketBufferSize), true})
+	}
+	if s.SwapProblem != "" {
+		rows = append(rows, ReportRow{"Swap", "can receive keys: " + s.SwapProblem + "; use deploy/mixledger.service", true})
+	}
+	return rows
+}
+
+func (s *Status) hasSmallSocketBuffer() bool {
+	return s.SocketBufferBytes > 0 && s.SocketBufferBytes < udp.SocketBufferSize
 }
 
 // ListReportRows returns the status as an operator reads it.
@@ -169,6 +188,7 @@ func (s *Status) ListReportRows() []ReportRow {
 		s.buildHistoryRow(),
 		{"Equivocations", s.describeEquivocations(), s.Replica.EvidenceCount > 0},
 	}...)
+	rows = append(rows, s.listHostRows()...)
 	for _, reason := range slices.Sorted(maps.Keys(s.Drops)) {
 		rows = append(rows, ReportRow{"Drops", fmt.Sprintf("%d %s", s.Drops[reason], reason), false})
 	}

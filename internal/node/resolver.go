@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -25,11 +26,13 @@ type peerResolver struct {
 	setPeers func([]mesh.Peer)
 	logger   *slog.Logger
 	resolved map[string][]netip.AddrPort // the last successful result for each Member.Address
+	// lanAddresses is Config.LANAddresses.
+	lanAddresses map[string]netip.AddrPort
 }
 
 // resolvePeers gives the mesh the roster's addresses, after each roster change and periodically for host names.
 func (n *Node) resolvePeers(ctx context.Context) error {
-	peers := peerResolver{resolver.LookUp, n.transport.setPeers, n.logger, make(map[string][]netip.AddrPort)}
+	peers := peerResolver{resolver.LookUp, n.transport.setPeers, n.logger, make(map[string][]netip.AddrPort), n.config.LANAddresses}
 	for ctx.Err() == nil {
 		links := n.links.Load()
 		peers.updatePeers(ctx, links)
@@ -104,7 +107,11 @@ func (r *peerResolver) updatePeers(ctx context.Context, links *blocksync.Links) 
 func (r *peerResolver) publishPeers(links *blocksync.Links) {
 	var peers []mesh.Peer
 	for id := range links.IDs.All() {
-		if addresses := r.resolved[links.Members[id].Address]; len(addresses) > 0 {
+		addresses := r.resolved[links.Members[id].Address]
+		if address, found := r.lanAddresses[links.Members[id].Name]; found && !slices.Contains(addresses, address) {
+			addresses = append(slices.Clip(addresses), address)
+		}
+		if len(addresses) > 0 {
 			peers = append(peers, mesh.Peer{ID: uint16(id), Address: addresses[0], Alternatives: addresses[1:], LinkKey: links.Members[id].LinkKey})
 		}
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/blocksync"
 	"github.com/bilvana/mixledger/internal/transport/egress"
-	"github.com/bilvana/mixledger/internal/transport/mesh"
 	"github.com/bilvana/mixledger/internal/transport/rosterlookup"
 	"github.com/bilvana/mixledger/internal/transport/udp"
 )
@@ -47,7 +46,7 @@ func (n *Node) listLookupTargets() (targets []netip.AddrPort, memberCount int) {
 	}
 	for _, peer := range *peers {
 		if peer.LinkKey != n.transport.linkKey && (isAbstaining || !n.transport.mesh.GetPeerState(peer.ID).Connected) {
-			addresses := listAddresses(peer)
+			addresses := peer.ListAddresses()
 			targets = append(targets, addresses[rand.IntN(len(addresses))])
 		}
 	}
@@ -64,10 +63,6 @@ func (n *Node) compareTransition(ctx context.Context, encoded []byte) {
 	if transition, err := wire.Decode(encoded, chain.ReadTransition); err == nil {
 		_ = n.callReplica(ctx, func(now time.Time) { n.replica.CompareTransition(now, transition) }) // It fails only after ctx ends.
 	}
-}
-
-func listAddresses(peer mesh.Peer) []netip.AddrPort {
-	return append([]netip.AddrPort{peer.Address}, peer.Alternatives...)
 }
 
 // checkHandover reports whether the validator is outside the latest roster, and less than a third of that roster claims a
@@ -92,7 +87,7 @@ func (n *Node) checkHandover() (isPending bool, unconfirmed []netip.AddrPort) {
 	}
 	var holderStake uint64
 	for _, peer := range *peers {
-		if addresses := listAddresses(peer); slices.ContainsFunc(addresses, hasLaterBlock) {
+		if addresses := peer.ListAddresses(); slices.ContainsFunc(addresses, hasLaterBlock) {
 			holderStake += stakes[peer.LinkKey]
 		} else if stakes[peer.LinkKey] > 0 {
 			unconfirmed = append(unconfirmed, addresses...)

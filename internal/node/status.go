@@ -80,6 +80,10 @@ type Status struct {
 	IngressBytes    [egress.ClassCount]uint64 `json:"ingress_bytes"`
 	EgressBytes     [egress.ClassCount]uint64 `json:"egress_bytes"`
 	Retransmissions uint64                    `json:"retransmissions"`
+	// SocketBufferBytes is the smaller buffer of the UDP socket, or 0 if that is unknown.
+	SocketBufferBytes int `json:"socket_buffer_bytes,omitempty"`
+	// SwapProblem is Environment.SwapProblem while the host has swap.
+	SwapProblem string `json:"swap_problem,omitempty"`
 	// Drops counts everything that was discarded, by "component/reason".
 	Drops map[string]uint64 `json:"drops"`
 }
@@ -145,7 +149,9 @@ func (n *Node) GetStatus() Status {
 	status.Members, status.Condition = n.listMembers(state.Directory, state.Self, replicaStatus)
 	status.LacksLinkReports = now.Sub(n.startedAt) < (linkReportSlots+1)*roster.Parameters.BlockInterval ||
 		n.linkReports.hasOutdatedReport(roster)
-	applyLinkReports(status.Members, n.linkReports.listReports(roster))
+	linkReports := n.linkReports.listReports(roster)
+	applyLinkReports(status.Members, linkReports)
+	n.diagnoseRouters(status.Members, state.Self, roster, linkReports)
 	status.HandoverPending, _ = n.checkHandover()
 	status.CommittedAt = n.getCommitTime(header, status.Replica.Stages.Height)
 	status.BlockAge = max(0, now.Sub(status.CommittedAt))
@@ -157,6 +163,12 @@ func (n *Node) GetStatus() Status {
 	}
 	status.PhoneAccess, components["websocket"] = n.getPhoneAccess()
 	status.assessHealth()
+	if n.environment.SwapProblem != "" && hasSwap() {
+		status.SwapProblem = n.environment.SwapProblem
+	}
+	if socket, ok := n.transport.conn.(udp.BufferReporter); ok {
+		status.SocketBufferBytes = socket.GetBufferSize()
+	}
 	if socket, ok := n.transport.conn.(udp.DropCounter); ok {
 		components["socket"] = socket.GetDrops()
 	}

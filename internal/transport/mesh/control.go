@@ -34,6 +34,8 @@ const (
 	signalSizeProbe // a ping that is not urgent
 )
 
+const portProbeFrame = kindSignals | byte(signalPortProbe)
+
 // Control datagrams of mix traffic precede the onions, since a backlog of those would otherwise
 // stop loss recovery. All others follow them, so that consensus traffic shifts no departure.
 const (
@@ -136,8 +138,10 @@ func (m *Mesh) handleSignals(now instant, p *peer, counter uint64, received sign
 	}
 	if received&signalPortProbeRequest != 0 && m.config.SendFromOtherPort != nil && now >= p.nextPortProbeTime {
 		p.nextPortProbeTime = now + minPortProbeInterval
-		buffer := append(p.appendTransportHeader(make([]byte, 0, datagramOverhead+1)), kindSignals|byte(signalPortProbe))
-		m.config.SendFromOtherPort(m.sealDatagram(p, egress.ClassSync, buffer))
+		buffer := append(p.appendTransportHeader(make([]byte, 0, datagramOverhead+1)), portProbeFrame)
+		probe := m.sealDatagram(p, egress.ClassSync, buffer)
+		probe.Address = p.getPublishedAddress()
+		m.config.SendFromOtherPort(probe)
 		m.queueSignals(now, p, signalPortProbeSent)
 	}
 	if received&signalPortProbe != 0 {

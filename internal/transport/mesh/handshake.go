@@ -194,6 +194,7 @@ func (m *Mesh) handleInitiation(now instant, datagram udp.Datagram) {
 	if message == nil {
 		return
 	}
+	p.recordInitiationSource(datagram.Address.Addr())
 	returnPath := p.getReturnPath(datagram)
 	switch {
 	case !p.recentInitiations.add(now, datagram.Data):
@@ -300,7 +301,8 @@ func (m *Mesh) handleChallenge(now instant, datagram udp.Datagram) {
 		return
 	}
 	updated := slices.Concat(old[:challengeOffset], datagram.Data[4:end], old[challengeOffset+8:initiationSize-tagSize])
-	p.initiation.datagram, p.addressState = slices.Concat(updated, p.computeMAC(updated)), p.getReturnPath(datagram)
+	p.initiation.datagram = slices.Concat(updated, p.computeMAC(updated))
+	p.adoptReturnPath(datagram)
 	p.initiation.isSent, p.initiation.timeout = false, firstHandshakeTimeout
 	m.sendInitiation(now, p)
 	m.updateDeadline(p)
@@ -326,7 +328,8 @@ func (m *Mesh) handleResponse(now instant, datagram udp.Datagram) {
 	}
 	s.remoteIndex = binary.BigEndian.Uint32(datagram.Data[4:]) & indexMask
 	s.remoteInstance = binary.BigEndian.Uint64(remoteInstance)
-	p.initiation, p.addressState = nil, p.getReturnPath(datagram)
+	p.initiation = nil
+	p.adoptReturnPath(datagram)
 	m.activateSession(now, s)
 }
 

@@ -69,6 +69,10 @@ type PeerState struct {
 	Instance uint64
 	// PortProbeSentAt is when the peer last said that it sent a port probe, and PortProbeArrivedAt when one arrived.
 	PortProbeSentAt, PortProbeArrivedAt time.Time
+	// IsPortTranslated reports that the last handshake came from another port than the roster's.
+	IsPortTranslated bool
+	// UnlistedHost is the source of the last initiation if the roster lacks that IP address. It may be that of a replay.
+	UnlistedHost netip.Addr
 }
 
 // instant is a time as an offset from Mesh.origin.
@@ -219,6 +223,7 @@ func (m *Mesh) GetPeerState(id uint16) PeerState {
 		Connected: p.isConnected(m.readClock()), RTT: p.rtt.Mean, DatagramSize: p.datagramSize,
 		AnsweredPingAt: p.answeredPingAt, PortProbeSentAt: p.portProbeSentAt, PortProbeArrivedAt: p.portProbeArrivedAt,
 		HighestCounter: p.receivedCounters.Highest(), ReceivedCount: p.receivedCount,
+		IsPortTranslated: p.translatedAddress.IsValid(), UnlistedHost: p.unlistedHost,
 	}
 	if p.current != nil {
 		state.Instance = p.current.remoteInstance

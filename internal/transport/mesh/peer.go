@@ -28,6 +28,7 @@ type peer struct {
 
 	overheadBudget
 	addressState
+	sourceState
 	pingState
 	pathState
 	handshakeState
@@ -86,9 +87,7 @@ func (m *Mesh) replacePeers(entries []Peer) {
 			p = m.newPeer(secrets[entry.LinkKey])
 		}
 		p.Peer, p.index = entry, len(peers)
-		if !p.hasAddress(p.remote) {
-			p.addressState = addressState{remote: p.Address}
-		}
+		p.dropOutdatedAddresses()
 		peers, byID[entry.ID], byKey[entry.LinkKey] = append(peers, p), p, p
 	}
 	for _, p := range m.peers {

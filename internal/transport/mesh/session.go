@@ -126,7 +126,9 @@ func (m *Mesh) openDatagram(now instant, datagram udp.Datagram) (p *peer, counte
 	}
 	m.plaintext = plaintext
 	if s == p.unconfirmed {
-		p.unconfirmed, p.addressState = nil, p.getReturnPath(datagram)
+		if p.unconfirmed = nil; plaintext[0] != portProbeFrame { // The port of a probe is closed again.
+			p.adoptReturnPath(datagram)
+		}
 		m.activateSession(now, s)
 	}
 	if p.receivedCounters.Contains(counter) {

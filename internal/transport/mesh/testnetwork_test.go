@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"bytes"
+	"cmp"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -29,6 +30,8 @@ type testNetwork struct {
 	nodes []*testNode
 	// filter sees every datagram that is sent, and returns false to drop it.
 	filter func(from, to int, data []byte) bool
+	// natAddresses holds, by node, the only address that a NAT without a port forward sends from and receives at.
+	natAddresses map[int]netip.AddrPort
 }
 
 type receivedMessage struct {
@@ -199,6 +202,19 @@ func (node *testNode) crossLink(link *netem.Link, queue chan timedAction, datagr
 	}
 }
 
+// findRecipient returns the node that receives at address, or -1. The caller holds the network's mutex.
+func (n *testNetwork) findRecipient(address netip.AddrPort) int {
+	for id, natAddress := range n.natAddresses {
+		if natAddress == address {
+			return id
+		}
+	}
+	if id := int(address.Port()) - 1; id < len(n.nodes) && !n.natAddresses[id].IsValid() {
+		return id
+	}
+	return -1
+}
+
 type testConn struct{ *testNode }
 
 func (c testConn) Close() error                 { return nil }
@@ -209,11 +225,11 @@ func (c testConn) Send(batch []udp.Datagram) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for _, datagram := range batch {
-		to := int(datagram.Address.Port()) - 1
-		if to >= len(n.nodes) || (n.filter != nil && !n.filter(c.id, to, datagram.Data)) {
+		to := n.findRecipient(datagram.Address)
+		if to < 0 || (n.filter != nil && !n.filter(c.id, to, datagram.Data)) {
 			continue
 		}
-		datagram = udp.Datagram{Address: c.LocalAddress(), Data: bytes.Clone(datagram.Data)}
+		datagram = udp.Datagram{Address: cmp.Or(n.natAddresses[c.id], c.LocalAddress()), Data: bytes.Clone(datagram.Data)}
 		c.crossLink(&c.up, c.upQueue, datagram, func() {
 			n.mutex.Lock()
 			defer n.mutex.Unlock()

@@ -62,6 +62,11 @@ func (s *sender) configure(descriptor int) {
 	_ = unix.SetsockoptInt(descriptor, unix.SOL_UDP, unix.UDP_GRO, 1)
 	// Without timestamps, Datagram.ArrivedAt is the time at which it is read.
 	_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
+	// No datagram is fragmented, here or by a router, so a size probe passes only a path that carries it whole.
+	// This mode also ignores ICMP. A dual-stack socket needs both options.
+	_ = unix.SetsockoptInt(descriptor, unix.SOL_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE)
+	_ = unix.SetsockoptInt(descriptor, unix.SOL_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_PROBE)
+	_ = unix.SetsockoptInt(descriptor, unix.SOL_IPV6, unix.IPV6_DONTFRAG, 1)
 	// A host with several addresses must answer from the one that was used. A dual-stack socket reports both families.
 	if s.isIPv6 {
 		_ = unix.SetsockoptInt(descriptor, unix.SOL_IPV6, unix.IPV6_RECVPKTINFO, 1)

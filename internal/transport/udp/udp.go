@@ -20,9 +20,9 @@ const (
 	ipv4HeaderSize = 20 + 8
 	ipv6HeaderSize = 40 + 8
 
-	// socketBufferSize holds the datagrams that arrive while the process is not
-	// scheduled. The kernel caps it at net.core.rmem_max and wmem_max.
-	socketBufferSize = 4 << 20
+	// SocketBufferSize holds the datagrams that arrive while the process is not scheduled.
+	// Without CAP_NET_ADMIN, Linux caps it at net.core.rmem_max and wmem_max.
+	SocketBufferSize = 4 << 20
 )
 
 // Datagram is one UDP payload with its remote address.
@@ -61,6 +61,12 @@ type DropCounter interface {
 	GetDrops() map[string]uint64
 }
 
+// BufferReporter is implemented by the Conn of Listen on Linux.
+type BufferReporter interface {
+	// GetBufferSize returns the smaller of the socket's two buffers, in the unit of SocketBufferSize.
+	GetBufferSize() int
+}
+
 func resolveAddress(address string) (*net.UDPAddr, error) {
 	resolved, err := net.ResolveUDPAddr("udp", address)
 	if err != nil {
@@ -79,8 +85,8 @@ func openNetSocket(address string) (*net.UDPConn, error) {
 		return nil, fmt.Errorf("open UDP socket: %w", err)
 	}
 	// Best effort: some systems refuse large buffers, and the defaults work.
-	_ = socket.SetReadBuffer(socketBufferSize)
-	_ = socket.SetWriteBuffer(socketBufferSize)
+	_ = socket.SetReadBuffer(SocketBufferSize)
+	_ = socket.SetWriteBuffer(SocketBufferSize)
 	return socket, nil
 }
 

@@ -5,7 +5,6 @@ for index in 1 2 3 4 5 6 9; do add_host $index 4; done
 add_filter firewall 'ip daddr 10.201.1.2 th dport 7400 ct state new'
 create_network 10.201.{1,2,3,4,5,6}.2:7400
 start_network 6 2
-has_status() { get_status "$1" | grep -q "$2"; }
 wait_until 90 has_status 1 'phones cannot reach this entry' || report_failure "v1's status has no warning"
 grep -q 'phones cannot reach this entry' v1.log || report_failure "v1's log has no warning"
 wait_until 60 has_status 2 'Layer 1 *1 of 2 live' || report_failure "the directory still sends phones to v1"
