@@ -20,6 +20,9 @@ type exportCommand struct {
 	Balances exportBalancesCommand `cmd:"" help:"List every account's balance. Works offline."`
 	Supply   exportSupplyCommand   `cmd:"" help:"Write opening + issued - redeemed = closing as CSV. Works offline."`
 	Account  exportAccountCommand  `cmd:"" help:"Write one account's history as CSV. Works offline."`
+
+	State        exportStateCommand        `cmd:"" help:"Write a validator's last certified state, from its directory. Needs no other validator."`
+	LastBalances exportLastBalancesCommand `cmd:"" help:"Verify state files, and list the balances of the latest. Works offline."`
 }
 
 type exportChainCommand struct {
@@ -171,7 +174,7 @@ func (c *exportAccountCommand) Run(ctx context.Context) error {
 }
 
 type verifyCommand struct {
-	File string `arg:"" help:"An exported chain or a payment receipt."`
+	File string `arg:"" help:"An exported chain or state, or a payment receipt."`
 	genesisFlag
 }
 

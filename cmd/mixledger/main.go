@@ -32,7 +32,7 @@ type commands struct {
 	Registrar registrarCommand `cmd:"" help:"Enrol accounts and issue device tokens."`
 	Office    officeCommand    `cmd:"" help:"Issue and redeem money, freeze accounts and replace keys."`
 	Export    exportCommand    `cmd:"" help:"Export the chain and an auditor's reports."`
-	Verify    verifyCommand    `cmd:"" help:"Verify an exported chain or a payment receipt offline."`
+	Verify    verifyCommand    `cmd:"" help:"Verify an exported chain or state, or a payment receipt offline."`
 	Key       keyCommand       `cmd:"" help:"Create or show a role key."`
 	Bench     benchCommand     `cmd:"" help:"Run a load test and check its record."`
 	Audit     auditCommand     `cmd:"" help:"Measure anonymity with attacks on captures and simulations."`

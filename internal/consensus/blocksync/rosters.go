@@ -38,6 +38,19 @@ func OpenRosterHistory(fs vfs.FS, genesis *chain.Roster) (*RosterHistory, error)
 	return history, nil
 }
 
+// ReadTransitions returns the stored transitions from genesis on, unverified. It does not change fs.
+func ReadTransitions(fs vfs.FS) (transitions []chain.Transition, err error) {
+	values, err := store.ReadKeyedValues(fs, transitionsFileName)
+	for _, value := range values {
+		transition, decodeError := wire.Decode(value, chain.ReadTransition)
+		if decodeError != nil { // A deleted transition is an empty value.
+			break
+		}
+		transitions = append(transitions, transition)
+	}
+	return transitions, err
+}
+
 // Close releases the file.
 func (h *RosterHistory) Close() error { return h.log.Close() }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/amount"
 	"github.com/bilvana/mixledger/internal/ledger/system"
 	"github.com/bilvana/mixledger/internal/office/sheet"
 )
@@ -156,16 +157,21 @@ type balanceSheet struct {
 	payouts  map[ledger.PayoutID]uint64
 }
 
-// computeBalances returns every balance after the block at height, by undoing the later blocks.
-func (a *Archive) computeBalances(height uint64) (*balanceSheet, error) {
-	balances := &balanceSheet{make([]uint64, a.Last.State.GetSummary().AccountCount), map[ledger.PayoutID]uint64{}}
+func (l *Ledger) listBalances() *balanceSheet {
+	balances := &balanceSheet{make([]uint64, l.State.GetSummary().AccountCount), map[ledger.PayoutID]uint64{}}
 	for number := range balances.accounts {
-		account, _ := a.Last.State.GetAccount(uint32(number))
+		account, _ := l.State.GetAccount(uint32(number))
 		balances.accounts[number] = account.Balance
 	}
-	for id, record := range a.Last.State.GetSystem().Payouts {
+	for id, record := range l.State.GetSystem().Payouts {
 		balances.payouts[id] = record.Balance
 	}
+	return balances
+}
+
+// computeBalances returns every balance after the block at height, by undoing the later blocks.
+func (a *Archive) computeBalances(height uint64) (*balanceSheet, error) {
+	balances := a.Last.listBalances()
 	for undone := a.Last.Header.Height; undone > height; undone-- {
 		current, err := a.readBlock(undone)
 		if err != nil {
@@ -211,22 +217,30 @@ func (a *Archive) BuildBalanceTable(period Period) (Table, error) {
 	if err != nil {
 		return Table{}, err
 	}
+	return a.Last.buildBalanceTable(balances, nil, nil), nil
+}
+
+// buildBalanceTable appends extraHeader to the header, and extraCells to each row.
+func (l *Ledger) buildBalanceTable(balances *balanceSheet, extraHeader, extraCells []string) Table {
+	currency := amount.GetCurrency(l.Genesis)
+	buildRow := func(holder string, balance uint64) []string {
+		return append([]string{holder, currency.Format(balance), currency.Code}, extraCells...)
+	}
 	var payoutRows [][]string
-	for id, record := range a.Last.State.GetSystem().Payouts {
+	for id, record := range l.State.GetSystem().Payouts {
 		if balance := balances.payouts[id]; balance != 0 {
-			row := []string{"payout " + record.Name, a.Currency.Format(balance), a.Currency.Code}
-			payoutRows = append(payoutRows, row)
+			payoutRows = append(payoutRows, buildRow("payout "+record.Name, balance))
 		}
 	}
 	slices.SortFunc(payoutRows, slices.Compare)
-	return Table{[]string{"account", "balance", "currency"}, func(yield func([]string) bool) {
+	return Table{append([]string{"account", "balance", "currency"}, extraHeader...), func(yield func([]string) bool) {
 		for number, balance := range balances.accounts {
-			if !yield([]string{ledger.FormatAccount(uint32(number)), a.Currency.Format(balance), a.Currency.Code}) {
+			if !yield(buildRow(ledger.FormatAccount(uint32(number)), balance)) {
 				return
 			}
 		}
 		slices.Values(payoutRows)(yield)
-	}}, nil
+	}}
 }
 
 // concernsAccount reports whether a transaction of kind without transfers belongs in the history of its Account.

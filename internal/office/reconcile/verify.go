@@ -17,11 +17,14 @@ import (
 // ErrNotPaid comes with the description of a valid receipt whose transaction did not pay all of its rows.
 var ErrNotPaid = errors.New("the receipt is valid, but its transaction did not pay every row")
 
-// Verify checks a chain file or a payment receipt against genesis alone, and describes what it proves.
+// Verify checks a chain file, a state file or a payment receipt against genesis alone, and describes what it proves.
 func Verify(ctx context.Context, genesis *chain.Genesis, input *bufio.Reader) (string, error) {
 	prefix, _ := input.Peek(len(fileMagic)) // A shorter file is not a chain file; the next read reports any error.
 	if IsChainFile(prefix) {
 		return verifyChain(ctx, genesis, input)
+	}
+	if string(prefix) == stateFileMagic {
+		return verifyState(genesis, input)
 	}
 	return verifyReceipt(genesis, input)
 }
@@ -31,11 +34,23 @@ func verifyChain(ctx context.Context, genesis *chain.Genesis, input io.Reader) (
 	if err != nil {
 		return "", err
 	}
-	supply, currency := final.GetSupply(), amount.GetCurrency(genesis)
-	return fmt.Sprintf("Valid chain: %d blocks and %d transactions, up to %s.\nLast block: %s\nOpening %s + issued %s - redeemed %s = closing %s\n",
-		final.Header.Height, final.TransactionCount, final.GetTime().Format(time.RFC3339), final.Header.Hash(),
-		currency.Format(supply.Opening), currency.Format(supply.Issued), currency.Format(supply.Redeemed), currency.FormatWithCode(supply.Closing),
-	), supply.Validate()
+	return fmt.Sprintf("Valid chain: %d blocks and %d transactions, up to %s.\n%s",
+		final.Header.Height, final.TransactionCount, final.GetTime().Format(time.RFC3339), final.describeLastBlock(),
+	), final.GetSupply().Validate()
+}
+
+func verifyState(genesis *chain.Genesis, input io.Reader) (string, error) {
+	state, err := ReadStateFile(genesis, input)
+	if err != nil {
+		return "", err
+	}
+	return fmt.Sprintf("Valid state: %s.\n%s", state.Describe(), state.describeLastBlock()), nil
+}
+
+func (l *Ledger) describeLastBlock() string {
+	supply, currency := l.GetSupply(), amount.GetCurrency(l.Genesis)
+	return fmt.Sprintf("Last block: %s\nOpening %s + issued %s - redeemed %s = closing %s\n", l.Header.Hash(),
+		currency.Format(supply.Opening), currency.Format(supply.Issued), currency.Format(supply.Redeemed), currency.FormatWithCode(supply.Closing))
 }
 
 func verifyReceipt(genesis *chain.Genesis, input io.Reader) (string, error) {

@@ -40,12 +40,28 @@ func OpenKeyedLog(fs vfs.FS, name string) (*KeyedLog, error) {
 	return log, nil
 }
 
-func (l *KeyedLog) recoverEntries() error {
+// ReadKeyedValues returns the values of the keys from 0 up to the first missing one. It does not change the file.
+func ReadKeyedValues(fs vfs.FS, name string) (values [][]byte, err error) {
+	log := &KeyedLog{fs: fs, name: name, values: make(map[uint64][][]byte)}
+	if err := log.loadEntries(); err != nil {
+		return nil, fmt.Errorf("read %s: %w", name, err)
+	}
+	for value, found := log.Get(0); found; value, found = log.Get(uint64(len(values))) {
+		values = append(values, value)
+	}
+	return values, nil
+}
+
+func (l *KeyedLog) loadEntries() error {
 	data, err := readReadablePages(l.fs, l.name)
 	if err != nil && !errors.Is(err, iofs.ErrNotExist) {
 		return err
 	}
-	if err := l.decodeEntries(data); err != nil {
+	return l.decodeEntries(data)
+}
+
+func (l *KeyedLog) recoverEntries() error {
+	if err := l.loadEntries(); err != nil {
 		return err
 	}
 	// The atomic rewrite drops damage and makes entries that a killed process left unsynced durable.
