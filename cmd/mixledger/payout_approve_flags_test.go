@@ -19,15 +19,8 @@ func TestOfflineSecondApproverMayRepeatTheFirstOnesReplacesFlag(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, id := apitest.Start(t, 4), payout.DeriveID("week")
 		rows := []ledger.Output{{Recipient: 1, Amount: 5}, {Recipient: 2, Amount: 5}}
-		approval, approvalError := (&ledger.UnsignedTransaction{Kind: ledger.KindApprovePayout, Payout: id, Payers: []uint32{0}, Outputs: rows}).
-			Sign(network.Genesis.ID(), apitest.DeriveKey("approver-1"), apitest.DeriveKey("approver-2"))
-		payment, paymentError := (&ledger.UnsignedTransaction{Kind: ledger.KindPayout, Payout: id, Outputs: rows[:1]}).Sign(network.Genesis.ID(), apitest.DeriveKey(0))
-		for _, transaction := range [][]byte{approval, payment} {
-			if err := errors.Join(approvalError, paymentError, network.Submit(t.Context(), [][]byte{transaction})); err != nil {
-				t.Fatal(err)
-			}
-			network.AdvanceBlocks(1)
-		}
+		network.Execute(apitest.BuildApproval(id, rows...), "approver-1", "approver-2")
+		network.Execute(ledger.UnsignedTransaction{Kind: ledger.KindPayout, Payout: id, Outputs: rows[:1]}, 0)
 		command := payoutApproveCommand{Correct: true}
 		command.genesis, command.now, command.session = network.Genesis, time.Now(), &office.Office{Client: network.Connect("approver-1")}
 		action := office.Action{Kind: ledger.KindFundPayout, PayoutName: "week", Payers: []uint32{0}, Outputs: []ledger.Output{rows[0], {Recipient: 2, Amount: 6}}}

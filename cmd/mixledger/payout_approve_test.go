@@ -1,7 +1,6 @@
 package main
 
 import (
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"os"
@@ -59,17 +58,9 @@ func TestSecondApproverIsRefusedIfTheirCommandDiffers(t *testing.T) {
 func TestSecondOnlineApproverMayRepeatTheFirstOnesReplacesFlag(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, id := apitest.Start(t, 4), payout.DeriveID("week")
-		execute := func(contents ledger.UnsignedTransaction, keys ...ed25519.PrivateKey) {
-			transaction, err := contents.Sign(network.Genesis.ID(), keys...)
-			if err := errors.Join(err, network.Submit(t.Context(), [][]byte{transaction})); err != nil {
-				t.Fatal(err)
-			}
-			network.AdvanceBlocks(1)
-		}
 		rows := []ledger.Output{{Recipient: 1, Amount: 5}, {Recipient: 2, Amount: 5}}
-		execute(ledger.UnsignedTransaction{Kind: ledger.KindApprovePayout, Payout: id, Payers: []uint32{0}, Outputs: rows},
-			apitest.DeriveKey("approver-1"), apitest.DeriveKey("approver-2"))
-		execute(ledger.UnsignedTransaction{Kind: ledger.KindPayout, Payout: id, Outputs: rows[:1]}, apitest.DeriveKey(0))
+		network.Execute(apitest.BuildApproval(id, rows...), "approver-1", "approver-2")
+		network.Execute(ledger.UnsignedTransaction{Kind: ledger.KindPayout, Payout: id, Outputs: rows[:1]}, 0)
 
 		command := payoutApproveCommand{Correct: true}
 		command.genesis, command.now, command.session = network.Genesis, time.Now(), &office.Office{Client: network.Connect("approver-1")}
@@ -92,8 +83,7 @@ func TestSecondOnlineApproverMayRepeatTheFirstOnesReplacesFlag(t *testing.T) {
 		}
 		action.Outputs = action.Outputs[1:]
 		action.PayoutName = "unpaid week"
-		execute(ledger.UnsignedTransaction{Kind: ledger.KindApprovePayout, Payout: payout.DeriveID(action.PayoutName), Payers: []uint32{0}, Outputs: []ledger.Output{{Recipient: 2, Amount: 9}}},
-			apitest.DeriveKey("approver-1"), apitest.DeriveKey("approver-2"))
+		network.Execute(apitest.BuildApproval(payout.DeriveID(action.PayoutName), ledger.Output{Recipient: 2, Amount: 9}), "approver-1", "approver-2")
 		if proposal, err = command.createProposal(t.Context(), action); err != nil || proposal.Replaces == nil {
 			t.Fatalf("the proposal is %+v with the error %v, expected a correction", proposal, err)
 		}

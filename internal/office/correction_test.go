@@ -17,8 +17,44 @@ import (
 	"github.com/bilvana/mixledger/internal/office/payout"
 )
 
+// approveOnline is approveAction with the current height, if only online approvers can sign action.
+func approveOnline(t *testing.T, office *Office, action Action) *Proposal {
+	if action.KnownHeight == 0 && (action.Repeats != "" || action.Kind == ledger.KindReplaceKey || action.Kind == ledger.KindReversePayout) {
+		_, err := office.GetTime(t.Context())
+		requireNoError(t, err)
+		action.KnownHeight = office.Client.GetVerifiedHeight()
+	}
+	return approveAction(t, office.Client.Genesis, action)
+}
+
+// executeInFormat4 executes action as an earlier release did, without the checks of SubmitProposal.
+func executeInFormat4(t *testing.T, network *apitest.Network, action Action) *Proposal {
+	proposal := approveAction(t, network.Genesis, action)
+	executeUnchecked(t, network, proposal)
+	proposal.Format = map[ledger.Kind]int{ledger.KindApprovePayout: 1, ledger.KindRevisePayout: 2}[action.Kind]
+	return proposal
+}
+
+func executeUnchecked(t *testing.T, network *apitest.Network, proposal *Proposal) {
+	transactions, err := proposal.assembleTransactions()
+	for _, transaction := range transactions {
+		err = errors.Join(err, network.Submit(t.Context(), [][]byte{transaction}))
+	}
+	requireNoError(t, err)
+	network.AdvanceBlocks(1)
+}
+
+// startWithOldPayout returns an upgraded network in which action, an approval, has executed with kind before the upgrade.
+func startWithOldPayout(t *testing.T, accountCount int, kind ledger.Kind, action Action) (*apitest.Network, *Proposal) {
+	network := apitest.StartInFormat(t, accountCount, chain.Format4)
+	action.Kind = kind
+	proposal := executeInFormat4(t, network, action)
+	network.Upgrade()
+	return network, proposal
+}
+
 func submitAction(t *testing.T, office *Office, action Action) error {
-	result, err := office.SubmitProposal(t.Context(), approveAction(t, office.Client.Genesis, action))
+	result, err := office.SubmitProposal(t.Context(), approveOnline(t, office, action))
 	return errors.Join(err, errors.Join(result.Rejections...))
 }
 
@@ -236,22 +272,23 @@ func TestUnfundedApprovalIsNotSubmittedAndStaysUsable(t *testing.T) {
 func TestReviewRefusesAnOlderRepeatFromBeforeTheUpgrade(t *testing.T) {
 	for _, names := range [][2]string{{"a", "b"}, {"b", "a"}} {
 		synctest.Test(t, func(t *testing.T) {
-			network, list := apitest.Start(t, 5), buildList(2, 3)
-			office := connectOffice(network, "approver-2")
+			network, list := apitest.StartInFormat(t, 5, chain.Format4), buildList(2, 3)
 			approveRows := func(name string, rows []payout.Row) {
 				action := NewPayoutAction(name, []uint32{0}, &payout.List{Rows: rows})
 				action.Kind = ledger.KindRevisePayout
-				requireNoError(t, submitAction(t, office, action))
+				executeInFormat4(t, network, action)
 			}
 			// The second payout has the row that the first leaves unpaid.
 			approveRows(names[0], list.Rows)
-			_, err := office.RunPayout(t.Context(), PayoutRun{Name: names[0], List: &payout.List{Rows: list.Rows[1:]}, PayerKey: apitest.DeriveKey(0), RowsPerBlock: 2})
-			requireNoError(t, err)
-			requireNoError(t, submitAction(t, office, Action{Kind: ledger.KindClosePayout, PayoutName: names[0]}))
+			network.Execute(ledger.UnsignedTransaction{Kind: ledger.KindPayout, Payout: payout.DeriveID(names[0]), Outputs: list.ListOutputs()[1:]}, 0)
+			requireBalance(t, network, 3, rowAmount)
+			executeInFormat4(t, network, Action{Kind: ledger.KindClosePayout, PayoutName: names[0]})
 			approveRows(names[1], list.Rows[:1])
+			network.Upgrade()
+			office := connectOffice(network, "approver-2")
 			next := NewPayoutAction("next", []uint32{0}, list)
-			next.Repeats = names[0]
-			_, err = office.ReviewAction(t.Context(), next)
+			next.Repeats, next.KnownHeight = names[0], network.State.GetSummary().Height
+			_, err := office.ReviewAction(t.Context(), next)
 			requireError(t, err, "repeats the rows or the name")
 			next.Repeats = names[1]
 			_, err = office.ReviewAction(t.Context(), next)
@@ -372,10 +409,8 @@ func TestRepeatedSubmissionOfACorrectionSucceedsAfterAReversal(t *testing.T) {
 
 func TestRefusalNamesAnUnnamedPayoutByAnIDThatRepeatsAccepts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		office := connectOffice(apitest.Start(t, 5), "approver-2")
-		old, next := NewPayoutAction("pilot", []uint32{0}, buildList(2, 2)), NewPayoutAction("week", []uint32{0}, buildList(2, 2))
-		old.Kind = ledger.KindApprovePayout
-		requireNoError(t, submitAction(t, office, old))
+		network, _ := startWithOldPayout(t, 5, ledger.KindApprovePayout, NewPayoutAction("pilot", []uint32{0}, buildList(2, 2)))
+		office, next := connectOffice(network, "approver-2"), NewPayoutAction("week", []uint32{0}, buildList(2, 2))
 		id := fmt.Sprintf("id:%x", payout.DeriveID("pilot"))
 		_, err := office.ReviewAction(t.Context(), next)
 		requireError(t, err, "--repeats "+id)
@@ -389,12 +424,13 @@ func TestRefusalNamesAnUnnamedPayoutByAnIDThatRepeatsAccepts(t *testing.T) {
 func TestPartlyRejectedApprovalOfFormat1IsReportedAsPartial(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const rowCount = ledger.MaxRows + 1
-		network := apitest.Start(t, 2+rowCount)
-		office, old := connectOffice(network, "approver-2"), NewPayoutAction("second", []uint32{0}, buildList(2, rowCount))
-		requireNoError(t, submitAction(t, office, NewPayoutAction("first", []uint32{0}, buildList(2, 1))))
+		network, old := apitest.StartInFormat(t, 2+rowCount, chain.Format4), NewPayoutAction("second", []uint32{0}, buildList(2, rowCount))
+		executeInFormat4(t, network, NewPayoutAction("first", []uint32{0}, buildList(2, 1)))
 		old.Kind = ledger.KindApprovePayout
 		run := PayoutRun{Name: "second", List: buildList(2, rowCount), PayerKey: apitest.DeriveKey(0), RowsPerBlock: rowCount}
-		run.Proposal = approveAction(t, network.Genesis, old)
+		run.Proposal = executeInFormat4(t, network, old)
+		network.Upgrade()
+		office := connectOffice(network, "approver-2")
 		result, err := office.SubmitProposal(t.Context(), run.Proposal)
 		if err != nil || !result.IsPartial || result.Outcomes[rowCount-1] != ledger.OutcomeConfirmed {
 			t.Fatalf("IsPartial is %t with the error %v, expected an approval of the last row", result.IsPartial, err)
@@ -437,10 +473,8 @@ func TestNoteOnDeletedRowsHasThePayoutsPaidCount(t *testing.T) {
 
 func TestReversalNeedsARefundAccountOnceAnUnfundedPayoutHadAnotherPayer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network := apitest.Start(t, 5)
-		office, old := connectOffice(network, "approver-1"), NewPayoutAction("week", []uint32{0}, buildList(2, 2))
-		old.Kind = ledger.KindRevisePayout
-		requireNoError(t, submitAction(t, office, old))
+		network, _ := startWithOldPayout(t, 5, ledger.KindRevisePayout, NewPayoutAction("week", []uint32{0}, buildList(2, 2)))
+		office := connectOffice(network, "approver-1")
 		_, runError := office.RunPayout(t.Context(), PayoutRun{Name: "week", List: buildList(2, 1), PayerKey: apitest.DeriveKey(0), RowsPerBlock: 1})
 		_, err := office.PrepareReversal(t.Context(), "week", 2, nil)
 		correction := NewPayoutAction("week", []uint32{1}, buildList(2, 2))
@@ -474,8 +508,8 @@ func TestEveryOfflineCorrectionOfAnUnfundedPayoutStatesThatItsPayersPay(t *testi
 func TestPayoutOfFormat1WithAnArabicCommaIsFoundByItsName(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const name = "Week 2\u060c north"
-		network, id := apitest.Start(t, 5), ledger.DerivePayoutID("week 2\u060c north")
-		office, action := connectOffice(network, "approver-1"), NewPayoutAction(name+" (0.1.0)", []uint32{0}, buildList(2, 2))
+		network, id := apitest.StartInFormat(t, 5, chain.Format4), ledger.DerivePayoutID("week 2\u060c north")
+		action := NewPayoutAction(name+" (0.1.0)", []uint32{0}, buildList(2, 2))
 		if payout.DeriveID(action.PayoutName) != id {
 			t.Fatalf("%q does not have the ID %x", action.PayoutName, id)
 		}
@@ -491,9 +525,11 @@ func TestPayoutOfFormat1WithAnArabicCommaIsFoundByItsName(t *testing.T) {
 				t.Fatalf("ResolveName gave %q and the error %v, expected %q", resolved, err, expected)
 			}
 		}
-		requireName(office, nil, name)
+		requireName(connectOffice(apitest.Start(t, 5), "approver-1"), nil, name)
 		requireName(nil, proposal, action.PayoutName)
-		executeUnchecked(t, office, proposal)
+		executeUnchecked(t, network, proposal)
+		network.Upgrade()
+		office := connectOffice(network, "approver-1")
 		_, err = office.SubmitProposal(t.Context(), proposal)
 		requireNoError(t, err)
 		requireName(office, nil, action.PayoutName)

@@ -2,7 +2,6 @@ package office
 
 import (
 	"errors"
-	"fmt"
 	"path/filepath"
 	"testing"
 	"testing/synctest"
@@ -34,7 +33,7 @@ func TestProposalOfAnEarlierFormatOpensAndIsReportedButNeverSubmitted(t *testing
 			requireErrorIs(t, opened.Approve(network.Genesis, apitest.DeriveKey("approver-2")), ErrObsoleteProposal)
 
 			// As if it had executed before the upgrade.
-			executeUnchecked(t, office, run.Proposal)
+			executeUnchecked(t, network, run.Proposal)
 			_, err = office.RunPayout(t.Context(), run)
 			requireNoError(t, err)
 			requireBalance(t, network, 2, rowAmount)
@@ -65,7 +64,7 @@ func TestRefusalOfAStaleKnownHeightNamesEveryNeededFlag(t *testing.T) {
 	})
 }
 
-func TestRefusalWithoutAKnownHeightNamesTheCorrectionAndARemedyThatWorks(t *testing.T) {
+func TestRepeatsWithoutAKnownHeightAreRefusedWithARemedyThatWorks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, run := startPayout(t, buildList(2, 3))
 		office, correction := connectOffice(network, "approver-1"), NewPayoutAction(run.Name, []uint32{0}, run.List)
@@ -74,7 +73,8 @@ func TestRefusalWithoutAKnownHeightNamesTheCorrectionAndARemedyThatWorks(t *test
 		requireNoError(t, submitAction(t, office, correction))
 		next := correction
 		next.PayoutName, next.Repeats, next.Replaces, next.KnownHeight = "next", run.Name, nil, 0
-		requireRepeatRefusal(t, office, next, fmt.Sprintf("%s, with --repeats %q. A correction has added or changed those rows", currentHeightRemedy, run.Name))
+		_, err := office.SubmitProposal(t.Context(), approveAction(t, network.Genesis, next))
+		requireError(t, err, "without a known block; make a new proposal, "+currentHeightRemedy)
 		next.KnownHeight = office.Client.GetVerifiedHeight()
 		requireNoError(t, submitAction(t, office, next))
 	})

@@ -51,10 +51,8 @@ func TestApprovalNamedAfterAnIDDoesNotEraseThatPayoutsName(t *testing.T) {
 func TestOfflineProposalDoesNotPayAFormat1NameWithAnArabicCommaAgain(t *testing.T) {
 	approveAgain := func(name string) (violation error) {
 		synctest.Test(t, func(t *testing.T) {
-			network := apitest.Start(t, 5)
-			office, old := connectFormat1Office(network, "approver-1"), NewPayoutAction(payout.ConvertFormat1Name(name), []uint32{0}, buildList(2, 1))
-			old.Kind = ledger.KindApprovePayout
-			executeUnchecked(t, office, approveAction(t, network.Genesis, old))
+			network, old := startWithOldPayout(t, 5, ledger.KindApprovePayout, newFormat1Action(name))
+			office := connectFormat1Office(network, "approver-1")
 			action := NewPayoutAction(name, []uint32{0}, buildList(2, 1))
 			action.Outputs[0].Amount++
 			resolved, resolveError := office.ResolveName(t.Context(), name, approveAction(t, network.Genesis, action))

@@ -1,13 +1,11 @@
 package office
 
 import (
-	"errors"
 	"path/filepath"
 	"testing"
 	"testing/synctest"
 
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/office/api/apitest"
 	"github.com/bilvana/mixledger/internal/office/payout"
@@ -26,28 +24,19 @@ func newFormat1Action(name string) Action {
 func connectFormat1Office(network *apitest.Network, role string) *Office {
 	office := connectOffice(network, role)
 	genesis, _, _ := apitest.NewGenesis(5)
-	genesis.Time = network.Genesis.Time
+	genesis.Time, genesis.Format = network.Genesis.Time, network.Genesis.Format
 	genesis.ID() // caches the ID
 	genesis.Format, office.Client.Genesis = chain.Format1, genesis
 	return office
 }
 
-// executeUnchecked executes proposal without the checks of SubmitProposal, as version 0.1.0 did.
-func executeUnchecked(t *testing.T, office *Office, proposal *Proposal) {
-	transactions, err := proposal.assembleTransactions()
-	requireNoError(t, err)
-	_, err = office.executeTransactions(t.Context(), "Submitting", transactions)
-	requireNoError(t, err)
-}
-
 func TestFormat1ProposalWithAnArabicCommaIsAcceptedOnlyIfExecuted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network := apitest.Start(t, 5)
-		office, proposal := connectFormat1Office(network, "registrar"), approveAction(t, network.Genesis, newFormat1Action(arabicCommaName))
-		proposal.Format = 1
-		_, err := office.SubmitProposal(t.Context(), proposal)
+		network, proposal := startWithOldPayout(t, 5, ledger.KindApprovePayout, newFormat1Action(arabicCommaName))
+		office, unexecuted := connectFormat1Office(network, "registrar"), approveAction(t, network.Genesis, newFormat1Action(arabicCommaName))
+		unexecuted.Format = 1
+		_, err := office.SubmitProposal(t.Context(), unexecuted)
 		requireErrorIs(t, err, ErrObsoleteProposal)
-		executeUnchecked(t, office, proposal)
 		_, err = office.SubmitProposal(t.Context(), proposal)
 		requireNoError(t, err)
 		approver := connectFormat1Office(network, "approver-1")
@@ -76,23 +65,8 @@ func TestHalfSignedFormat1ProposalWithAnArabicCommaOpensButIsNotSigned(t *testin
 	requireErrorIs(t, proposal.Approve(genesis, apitest.DeriveKey("approver-2")), ErrObsoleteProposal)
 }
 
+// It would start a second payout with the same name and recipient, under the ID of 0.1.0.
 func TestSupersededFormat1ProposalWithAnArabicCommaDoesNotExecute(t *testing.T) {
-	submitSuperseded := func(name string) (violation error) {
-		synctest.Test(t, func(t *testing.T) {
-			office, replacement := connectFormat1Office(apitest.Start(t, 5), "approver-1"), NewPayoutAction(name, []uint32{0}, buildList(2, 1))
-			replacement.Outputs[0].Amount++
-			requireNoError(t, submitAction(t, office, replacement))
-			if submitAction(t, office, newFormat1Action(name)) == nil {
-				violation = errors.New("the proposal of 0.1.0 started a second payout with the same name and recipient")
-			}
-		})
-		return violation
-	}
-	requireNoError(t, submitSuperseded(asciiCommaName))
-	requireNoError(t, submitSuperseded(arabicCommaName))
-}
-
-func TestKnownIssueLedgerApprovesANameWithAnArabicCommaUnderBothIDs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := apitest.Start(t, 5)
 		office, replacement := connectFormat1Office(network, "approver-1"), NewPayoutAction(arabicCommaName, []uint32{0}, buildList(2, 1))
@@ -102,13 +76,12 @@ func TestKnownIssueLedgerApprovesANameWithAnArabicCommaUnderBothIDs(t *testing.T
 		superseded.Format = 1
 		_, err := office.SubmitProposal(t.Context(), superseded)
 		requireErrorIs(t, err, ErrObsoleteProposal)
-		executeUnchecked(t, office, superseded)
-		record, err := office.Client.GetPayout(t.Context(), payout.DeriveID(superseded.PayoutName))
+
+		// A validator that holds the proposal cannot put it into a block either.
+		transactions, err := superseded.assembleTransactions()
 		requireNoError(t, err)
-		var violation error
-		if record.IsApproved() {
-			violation = errors.New("the superseded proposal started a second payout with the same name and recipient")
+		if batch, err := network.State.Check(transactions[0]); err != nil || batch.InvalidCount+batch.StaleCount != 1 {
+			t.Errorf("batch = %+v, %v; expected a dropped transaction", batch, err)
 		}
-		knownissue.ExpectFailure(t, violation)
 	})
 }

@@ -284,7 +284,13 @@ func (o *Office) submitProposal(
 
 // checkAdmissible lets an obsolete proposal pass only if all its transactions have executed, so that it gets their outcome.
 func (o *Office) checkAdmissible(ctx context.Context, proposal *Proposal, transactions []ledger.Transaction) error {
-	if !proposal.IsObsolete() {
+	switch contents, err := transactions[0].Decode(); {
+	case err != nil:
+		return err
+	case proposal.IsObsolete():
+	case !contents.IsCurrent():
+		return fmt.Errorf("the ledger admits no such %v without a known block; make a new proposal, %s", proposal.Kind, currentHeightRemedy)
+	default:
 		return o.checkFormat1Name(ctx, proposal.Action)
 	}
 	var ids []chain.Hash

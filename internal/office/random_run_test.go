@@ -55,7 +55,7 @@ func changePayoutRandomly(t *testing.T, random *rand.Rand, approver *Office, nam
 		return
 	}
 	if err == nil {
-		_, err = approver.SubmitProposal(t.Context(), approveAction(t, approver.Client.Genesis, action))
+		_, err = approver.SubmitProposal(t.Context(), approveOnline(t, approver, action))
 		requireNoError(t, err)
 	}
 }

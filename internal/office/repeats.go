@@ -150,9 +150,7 @@ func formatRepeatFlags(action Action, uncovered []system.Repeat) string {
 			flags.WriteString(formatRepeatFlag(repeat.Name, repeat.ID))
 		}
 	}
-	if isKnownLater && action.KnownHeight == 0 {
-		flags.WriteString(". A correction has added or changed those rows, and this proposal does not show that its approvers knew")
-	} else if isKnownLater {
+	if isKnownLater {
 		fmt.Fprintf(&flags, ". Those rows were approved after block %d, on which this proposal is based", action.KnownHeight)
 	}
 	return flags.String()

@@ -114,13 +114,10 @@ func TestRepeatedNamesAreSignedInAnyOrder(t *testing.T) {
 
 func TestApproverIsToldWhatAProposalFromBeforeFormat3Does(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network := apitest.Start(t, 5)
-		office, action := connectOffice(network, "approver-2"), NewPayoutAction("north", []uint32{0}, buildList(2, 3))
-		action.Kind = ledger.KindRevisePayout
-		_, err := office.ReviewAction(t.Context(), action)
-		requireNoError(t, errors.Join(err, submitAction(t, office, action)))
+		action := NewPayoutAction("north", []uint32{0}, buildList(2, 3))
+		network, _ := startWithOldPayout(t, 5, ledger.KindRevisePayout, action)
 		action.PayoutName = "north final"
-		_, err = office.ReviewAction(t.Context(), action)
+		_, err := connectOffice(network, "approver-2").ReviewAction(t.Context(), action)
 		requireError(t, err, "can pay 3 more")
 
 		correction := Proposal{Action: NewPayoutAction("north", []uint32{0}, buildList(2, 2))}

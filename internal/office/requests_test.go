@@ -42,7 +42,7 @@ func TestEachOutputLineAnswersItsInputLine(t *testing.T) {
 		network := apitest.Start(t, 3)
 		office := connectOffice(network, "registrar")
 		issuer, codes := newRequestCodes(t)
-		_, err := office.SubmitProposal(t.Context(), approveAction(t, network.Genesis,
+		_, err := office.SubmitProposal(t.Context(), approveOnline(t, office,
 			Action{Kind: ledger.KindReplaceKey, Account: 2, Keys: []chain.Key{apitest.DerivePublicKey(2), apitest.DerivePublicKey("new phone")}}))
 		requireNoError(t, err)
 		wrapped := codes.Replace("@0")[:72] + "\n" + codes.Replace("@0")[72:]

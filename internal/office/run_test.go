@@ -227,12 +227,10 @@ func TestRunEndsWhenItsKeyIsRevoked(t *testing.T) {
 
 func TestRunOfAnUnfundedPayoutNeedsThePayersBalance(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network, list := apitest.Start(t, 4), buildList(2, 2)
+		list := buildList(2, 2)
 		list.Rows[0].Amount = apitest.OpeningBalance
-		action := NewPayoutAction("week", []uint32{0}, list)
-		action.Kind = ledger.KindRevisePayout
-		run := PayoutRun{Name: "week", List: list, PayerKey: apitest.DeriveKey(0), RowsPerBlock: 2}
-		run.Proposal = approveAction(t, network.Genesis, action)
+		network, proposal := startWithOldPayout(t, 4, ledger.KindRevisePayout, NewPayoutAction("week", []uint32{0}, list))
+		run := PayoutRun{Name: "week", List: list, PayerKey: apitest.DeriveKey(0), Proposal: proposal, RowsPerBlock: 2}
 		_, err := connectOffice(network, "payer").RunPayout(t.Context(), run)
 		requireError(t, err, "but the payer account 100008 holds")
 		network.AdvanceBlocks(1)
@@ -286,4 +284,27 @@ func TestRunReportsTheStateOfARowThatAnotherPayerPaid(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Of the three transactions of a run of 0.4.0, the second is lost in the upgrade.
+func TestRunThatTheUpgradeInterruptedIsCompleted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, list := apitest.StartInFormat(t, 2+rowCount, chain.Format4), buildList(2, rowCount)
+		run := PayoutRun{Name: "week", List: list, PayerKey: apitest.DeriveKey(0), RowsPerBlock: rowCount}
+		run.Proposal = approveAction(t, network.Genesis, NewPayoutAction(run.Name, []uint32{0}, list))
+		executeUnchecked(t, network, run.Proposal)
+		for _, sequence := range []uint64{0, 2} {
+			contents := ledger.UnsignedTransaction{
+				Kind: ledger.KindPayout, Encoding: ledger.EncodingSalted, Sequence: sequence, Payout: payout.DeriveID(run.Name), Outputs: list.ListOutputs()[10*sequence:][:10],
+			}
+			transaction, err := contents.Sign(network.Genesis.ID(), run.PayerKey)
+			requireNoError(t, errors.Join(err, network.Submit(t.Context(), [][]byte{transaction})))
+		}
+		network.AdvanceBlocks(1)
+		network.Upgrade()
+		outcomes, err := connectOffice(network, "payer").RunPayout(t.Context(), run)
+		requireNoError(t, err)
+		requireStatuses(t, outcomes, map[payout.Status]int{payout.StatusAlreadyPaid: 20, payout.StatusPaid: rowCount - 20})
+		requirePaidOnce(t, network)
+	})
 }

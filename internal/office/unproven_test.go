@@ -228,7 +228,7 @@ func TestWithheldOutcomesNeitherStallARunNorChangeItsReport(t *testing.T) {
 		network, run := startPayout(t, buildList(2, 5))
 		network.ServeFaulty(editOutcomes(nil))
 		for _, account := range []uint32{2, 3} {
-			contents := ledger.UnsignedTransaction{Kind: ledger.KindFreeze, Account: account, BindsSigner: true}
+			contents := ledger.UnsignedTransaction{Kind: ledger.KindFreeze, Account: account, BindsSigner: true, KnownHeight: 1}
 			freeze, err := contents.Sign(network.Genesis.ID(), apitest.DeriveKey("approver-1"))
 			requireNoError(t, errors.Join(err, network.Submit(t.Context(), [][]byte{freeze})))
 		}

@@ -33,7 +33,9 @@ func TestSnapshotWithAFalseReversedTotalIsRefused(t *testing.T) {
 				n.runBlocks(2)
 			}
 			id, rows := ledger.DerivePayoutID("march"), []ledger.Output{{Recipient: 1, Amount: 90}}
-			commitTransaction(ledger.UnsignedTransaction{Kind: ledger.KindApprovePayout, Payout: id, Payers: []uint32{0}, Outputs: rows}, approvers...)
+			commitTransaction(ledger.UnsignedTransaction{
+				Kind: ledger.KindFundPayout, ExpirySlot: 1 << 40, Payout: id, Payers: []uint32{0}, Outputs: rows, Revision: &ledger.Revision{TransactionCount: 1},
+			}, approvers...)
 			commitTransaction(ledger.UnsignedTransaction{Kind: ledger.KindPayout, Payout: id, Outputs: rows}, n.keys[0])
 			if payout := n.nodes[1].store.state.GetSystem().Payouts[id]; payout == nil || payout.PaidCount != 1 {
 				t.Fatalf("payout is %+v, expected one paid row", payout)

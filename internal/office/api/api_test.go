@@ -96,7 +96,7 @@ func TestForgedStatementIsRefusedAndTheNextValidatorUsed(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		issue := ledger.UnsignedTransaction{Kind: ledger.KindIssue, Outputs: []ledger.Output{{Recipient: 0, Amount: 5}}}
+		issue := ledger.UnsignedTransaction{Kind: ledger.KindIssue, ExpirySlot: 1000, Outputs: []ledger.Output{{Recipient: 0, Amount: 5}}}
 		transaction, signError := issue.Sign(network.Genesis.ID(), apitest.DeriveKey("approver-1"), apitest.DeriveKey("approver-2"))
 		execution, replayError := forged.Replay(1, transaction)
 		if err := errors.Join(signError, replayError); err != nil {
@@ -143,6 +143,24 @@ func TestInvalidRequestsAreNotRetried(t *testing.T) {
 		for expected, err := range map[string]error{"does not exist in block 1": accountError, "invalid request": client.Submit(t.Context(), []ledger.Transaction{{0xff}})} {
 			if requireError(t, err, expected); errors.Is(err, api.ErrUnavailable) {
 				t.Errorf("%v is marked as temporary", err)
+			}
+		}
+	})
+}
+
+func TestTransactionOfAnEarlierFormIsRefusedAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := apitest.Start(t, 2)
+		client, rows := network.Connect("payer"), []ledger.Output{{Recipient: 1, Amount: 5}}
+		issue, issueError := (&ledger.UnsignedTransaction{Kind: ledger.KindIssue, Outputs: rows}).
+			Sign(network.Genesis.ID(), apitest.DeriveKey("approver-1"), apitest.DeriveKey("approver-2"))
+		payment, paymentError := (&ledger.UnsignedTransaction{Kind: ledger.KindPayout, Encoding: ledger.EncodingSalted, Outputs: rows}).
+			Sign(network.Genesis.ID(), apitest.DeriveKey(0))
+		requireNoError(t, errors.Join(issueError, paymentError))
+		for _, transaction := range []ledger.Transaction{issue, payment} {
+			err := client.Submit(t.Context(), []ledger.Transaction{transaction})
+			if requireError(t, err, "sign it again with the current version"); errors.Is(err, api.ErrUnavailable) {
+				t.Errorf("error = %v, which a caller would retry", err)
 			}
 		}
 	})

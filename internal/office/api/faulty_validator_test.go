@@ -43,8 +43,8 @@ func TestOldBlockOfOneValidatorIsNotShown(t *testing.T) {
 		network := apitest.Start(t, 2)
 		network.AdvanceBlocks(1)
 		network.Serve("faulty:1", network.Signers[1], forgedState{network, copyState(t, network)})
-		issue := ledger.UnsignedTransaction{Kind: ledger.KindIssue, Outputs: []ledger.Output{{Recipient: 0, Amount: 5}}}
-		executeApproved(t, network, issue)
+		issue := ledger.UnsignedTransaction{Kind: ledger.KindIssue, ExpirySlot: 1000, Outputs: []ledger.Output{{Recipient: 0, Amount: 5}}}
+		executeApproved(network, issue)
 		network.AdvanceBlocks(10)
 		for switchCount := range 2 {
 			connect := func() *api.Client {

@@ -48,6 +48,10 @@ func (c call) submitTransactions(data []byte) (struct{}, error) {
 	}
 	encoded := make([][]byte, len(transactions))
 	for index, transaction := range transactions {
+		if contents, err := transaction.Decode(); err != nil || !contents.IsCurrent() {
+			return struct{}{}, fmt.Errorf("%w: transaction %d has the first byte %d, or fields, that format %d does not admit; sign it again with the current version",
+				errInvalid, index, transaction[0], chain.CurrentFormat)
+		}
 		encoded[index] = transaction
 	}
 	return struct{}{}, c.backend.Submit(c.ctx, encoded)

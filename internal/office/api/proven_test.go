@@ -23,11 +23,8 @@ func requireNoError(t *testing.T, err error) {
 }
 
 // executeApproved signs contents with both approvers, waits for its block and returns its ID.
-func executeApproved(t *testing.T, network *apitest.Network, contents ledger.UnsignedTransaction) chain.Hash {
-	transaction, err := contents.Sign(network.Genesis.ID(), apitest.DeriveKey("approver-1"), apitest.DeriveKey("approver-2"))
-	requireNoError(t, errors.Join(err, network.Submit(t.Context(), [][]byte{transaction})))
-	network.AdvanceBlocks(1)
-	return transaction.ComputeID()
+func executeApproved(network *apitest.Network, contents ledger.UnsignedTransaction) chain.Hash {
+	return network.Execute(contents, "approver-1", "approver-2").ComputeID()
 }
 
 func copyState(t *testing.T, network *apitest.Network) *ledgerstate.State {
@@ -40,8 +37,8 @@ func copyState(t *testing.T, network *apitest.Network) *ledgerstate.State {
 func TestEveryForgedResultIsRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := apitest.Start(t, 3)
-		executeApproved(t, network, ledger.UnsignedTransaction{Kind: ledger.KindApprovePayout, Payers: []uint32{0}, Outputs: []ledger.Output{{Recipient: 1, Amount: 5}}})
-		rejected := executeApproved(t, network, ledger.UnsignedTransaction{Kind: ledger.KindClosePayout, Payout: ledger.PayoutID{1}})
+		executeApproved(network, apitest.BuildApproval(ledger.PayoutID{}, ledger.Output{Recipient: 1, Amount: 5}))
+		rejected := executeApproved(network, ledger.UnsignedTransaction{Kind: ledger.KindClosePayout, ExpirySlot: 100, Payout: ledger.PayoutID{1}})
 		network.SetHalted(true)
 		getPayout := func(client *api.Client) error { _, err := client.GetPayout(t.Context(), ledger.PayoutID{}); return err }
 		getAccount := func(client *api.Client) error { _, err := client.GetAccount(t.Context(), 1); return err }
@@ -101,7 +98,7 @@ func TestAccessFollowsTheLedgersRoles(t *testing.T) {
 		connected := network.Connect("auditor")
 		member, signer := apitest.NewMember(3)
 		network.ChangeRoster(chain.RosterChange{Upsert: []chain.Member{member}}, signer)
-		executeApproved(t, network, ledger.UnsignedTransaction{Kind: ledger.KindChangeRoles, ExpirySlot: 100, RoleChanges: []ledger.RoleChange{
+		executeApproved(network, ledger.UnsignedTransaction{Kind: ledger.KindChangeRoles, ExpirySlot: 100, KnownHeight: 1, RoleChanges: []ledger.RoleChange{
 			{Role: ledger.RoleAuditor, Key: apitest.DerivePublicKey("auditor"), Revoke: true}, {Role: ledger.RoleAuditor, Key: apitest.DerivePublicKey("successor")},
 		}})
 		_, err := connected.GetHeader(t.Context(), 0)

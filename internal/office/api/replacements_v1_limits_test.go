@@ -12,7 +12,7 @@ import (
 func TestLimitLostFormat1BlockStopsEnrolment(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := apitest.Start(t, 2)
-		executeApproved(t, network, ledger.UnsignedTransaction{Kind: ledger.KindIssue, Outputs: []ledger.Output{{Amount: 1}}})
+		executeApproved(network, ledger.UnsignedTransaction{Kind: ledger.KindIssue, ExpirySlot: 1000, Outputs: []ledger.Output{{Amount: 1}}})
 		_, err := api.NewFormat1Lookup(&unreadableBackend{Backend: network, isUnreadable: true})(apitest.DerivePublicKey("new phone"))
 		if err == nil {
 			t.Error("the lookup succeeds, although the lost block may hold a replacement of the key")

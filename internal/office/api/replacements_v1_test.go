@@ -4,6 +4,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/office/api"
 	"github.com/bilvana/mixledger/internal/office/api/apitest"
@@ -25,9 +26,9 @@ func (b *unreadableBackend) ReadRecord(height uint64) (store.Record, error) {
 
 func TestUnreadableFormat1BlockDoesNotHideAKeyReplacement(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network := apitest.Start(t, 2)
+		network := apitest.StartInFormat(t, 2, chain.Format4)
 		retiredKey := apitest.DerivePublicKey(0)
-		executeApproved(t, network, ledger.UnsignedTransaction{
+		executeApproved(network, ledger.UnsignedTransaction{
 			Kind: ledger.KindReplaceKey, Keys: [][32]byte{retiredKey, apitest.DerivePublicKey("new phone")},
 		})
 		backend := &unreadableBackend{Backend: network, isUnreadable: true}

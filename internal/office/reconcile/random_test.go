@@ -34,6 +34,14 @@ type randomChain struct {
 
 func (c *randomChain) submit(contents ledger.UnsignedTransaction) {
 	signers := []any{"approver-1", "approver-2"}
+	switch isFreeze := contents.Kind == ledger.KindFreeze || contents.Kind == ledger.KindUnfreeze; {
+	case c.network.GetFormat() < chain.Format5:
+		contents.Encoding = ledger.EncodingSalted
+	case isFreeze:
+		contents.BindsSigner, contents.KnownHeight = true, c.network.State.GetSummary().Height
+	case contents.Kind.GetClass() == ledger.ClassOffice:
+		contents.ExpirySlot, contents.KnownHeight = 1000, c.network.State.GetSummary().Height
+	}
 	if contents.Kind.GetClass() == ledger.ClassAccount {
 		signers, contents.Sequence = []any{contents.Account}, c.sequences[contents.Account]
 		c.sequences[contents.Account]++
@@ -96,6 +104,9 @@ func (c *randomChain) submitRandom() {
 		ledger.KindUnfreeze, ledger.KindUnfreeze,
 	}
 	contents.Kind = kinds[c.IntN(len(kinds))]
+	if contents.Kind.IsPayoutApproval() && c.network.GetFormat() >= chain.Format5 {
+		contents.Kind = ledger.KindFundPayout
+	}
 	if c.IntN(60) == 0 {
 		contents.Kind = ledger.KindClosePayout
 	}
@@ -193,19 +204,28 @@ func TestReportsOfRandomChainsMatchTheLedger(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				c := &randomChain{Rand: rand.New(rand.NewPCG(seed, 0)), t: t}
-				c.network = apitest.Start(t, randomAccountCount)
+				c.network = apitest.StartInFormat(t, randomAccountCount, chain.Format4)
 				var states []recordedState
-				for range 25 {
-					for range 1 + c.IntN(4) {
-						c.submitRandom()
-					}
-					c.network.AdvanceBlocks(1)
+				recordStates := func() {
 					state := recordedState{payouts: c.network.State.GetSystem().Payouts}
 					for number := range uint32(randomAccountCount) {
 						account, _ := c.network.State.GetAccount(number)
 						state.balances = append(state.balances, account.Balance)
 					}
-					states = append(states, state)
+					for uint64(len(states)) < c.network.State.GetSummary().Height {
+						states = append(states, state)
+					}
+				}
+				for index := range uint64(25) {
+					if index == 12*(seed%3) {
+						c.network.Upgrade()
+						recordStates()
+					}
+					for range 1 + c.IntN(4) {
+						c.submitRandom()
+					}
+					c.network.AdvanceBlocks(1)
+					recordStates()
 				}
 				path := filepath.Join(t.TempDir(), "chain")
 				exportChain(t, c.network, path)

@@ -3,7 +3,6 @@ package reconcile
 import (
 	"bufio"
 	"bytes"
-	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -31,17 +30,6 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
-// executeBlock signs contents with the named keys and waits for its block.
-func executeBlock(t *testing.T, network *apitest.Network, contents ledger.UnsignedTransaction, signers ...any) {
-	var keys []ed25519.PrivateKey
-	for _, signer := range signers {
-		keys = append(keys, apitest.DeriveKey(signer))
-	}
-	transaction, err := contents.Sign(network.Genesis.ID(), keys...)
-	requireNoError(t, errors.Join(err, network.Submit(t.Context(), [][]byte{transaction})))
-	network.AdvanceBlocks(1)
-}
-
 func exportChain(t *testing.T, network *apitest.Network, path string) []byte {
 	t.Helper()
 	_, err := ExportChain(t.Context(), network.Connect("auditor"), path, func(uint64, uint64) {})
@@ -52,20 +40,20 @@ func exportChain(t *testing.T, network *apitest.Network, path string) []byte {
 }
 
 // buildChain exports six blocks: an issue, a payout's approval, a freeze, the payout, its repetition and a redemption.
-// The roster changes in the first block.
+// The roster changes in the first block. They have format 4, which admits the payouts of every release.
 func buildChain(t *testing.T) (network *apitest.Network, path string, data []byte) {
-	network = apitest.Start(t, 6)
+	network = apitest.StartInFormat(t, 6, chain.Format4)
 	member, signer := apitest.NewMember(3)
 	network.ChangeRoster(chain.RosterChange{Upsert: []chain.Member{member}}, signer)
 	id := payout.DeriveID("week")
 	rows := []ledger.Output{{Recipient: 1, Amount: 100}, {Recipient: 2, Amount: 200}, {Recipient: 3, Amount: 300}, {Recipient: 4, Amount: 400}}
-	executeBlock(t, network, ledger.UnsignedTransaction{Kind: ledger.KindIssue, Outputs: []ledger.Output{{Amount: 5000}}}, "approver-1", "approver-2")
-	executeBlock(t, network, ledger.UnsignedTransaction{Kind: ledger.KindApprovePayout, Payout: id, Payers: []uint32{0}, Outputs: rows}, "approver-1", "approver-2")
-	executeBlock(t, network, ledger.UnsignedTransaction{Kind: ledger.KindFreeze, Account: 2}, "registrar")
+	network.Execute(ledger.UnsignedTransaction{Kind: ledger.KindIssue, Outputs: []ledger.Output{{Amount: 5000}}}, "approver-1", "approver-2")
+	network.Execute(ledger.UnsignedTransaction{Kind: ledger.KindApprovePayout, Payout: id, Payers: []uint32{0}, Outputs: rows}, "approver-1", "approver-2")
+	network.Execute(ledger.UnsignedTransaction{Kind: ledger.KindFreeze, Account: 2}, "registrar")
 	for sequence := range uint64(2) {
-		executeBlock(t, network, ledger.UnsignedTransaction{Kind: ledger.KindPayout, Sequence: sequence, Payout: id, Outputs: rows[:3]}, 0)
+		network.Execute(ledger.UnsignedTransaction{Kind: ledger.KindPayout, Sequence: sequence, Payout: id, Outputs: rows[:3]}, 0)
 	}
-	executeBlock(t, network, ledger.UnsignedTransaction{Kind: ledger.KindRedeem, Outputs: []ledger.Output{{Recipient: 1, Amount: 70}}}, "approver-1", "approver-2")
+	network.Execute(ledger.UnsignedTransaction{Kind: ledger.KindRedeem, Outputs: []ledger.Output{{Recipient: 1, Amount: 70}}}, "approver-1", "approver-2")
 	path = filepath.Join(t.TempDir(), "chain")
 	return network, path, exportChain(t, network, path)
 }

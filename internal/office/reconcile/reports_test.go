@@ -84,7 +84,7 @@ func TestReports(t *testing.T) {
 func TestRejectedRowOfAClosedPayoutIsUnpaid(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, path, _ := buildChain(t)
-		executeBlock(t, network, ledger.UnsignedTransaction{Kind: ledger.KindClosePayout, Payout: payout.DeriveID("week")}, "approver-1", "approver-2")
+		network.Execute(ledger.UnsignedTransaction{Kind: ledger.KindClosePayout, Payout: payout.DeriveID("week")}, "approver-1", "approver-2")
 		exportChain(t, network, path)
 		for lastHeight, status := range map[uint64]string{6: "rejected", 7: "unpaid"} {
 			text, _ := writeReports(t, network.Genesis, path, Bounds{LastHeight: lastHeight}, sampleList)
@@ -129,17 +129,17 @@ func TestReportsFollowCorrectionsReversalsAndPaymentsOutsideThePayout(t *testing
 		id := payout.DeriveID("week")
 		approve := func(contents ledger.UnsignedTransaction) {
 			contents.Payout, contents.ExpirySlot = id, 1000
-			executeBlock(t, network, contents, "approver-1", "approver-2")
+			network.Execute(contents, "approver-1", "approver-2")
 		}
 		approve(ledger.UnsignedTransaction{Kind: ledger.KindReversePayout, Account: 1, Outputs: []ledger.Output{{Recipient: 0, Amount: 100}}})
 		record, rows := network.State.GetSystem().Payouts[id], []ledger.Output{{Recipient: 1, Amount: 10}}
 		approve(ledger.UnsignedTransaction{Kind: ledger.KindRevisePayout, Payers: []uint32{5}, Outputs: rows, Revision: &ledger.Revision{
 			Name: "Week", Base: system.ComputeApprovalDigest(record.Payers, record.ListApproved()), Digest: chain.Hash{1}, TransactionCount: 1,
 		}})
-		executeBlock(t, network, ledger.UnsignedTransaction{Kind: ledger.KindPayout, Account: 5, Payout: id, Outputs: rows}, 5)
+		network.Execute(ledger.UnsignedTransaction{Kind: ledger.KindPayout, Account: 5, Payout: id, Outputs: rows}, 5)
 		approve(ledger.UnsignedTransaction{Kind: ledger.KindClosePayout})
 		evictClosedRows(t, network)
-		executeBlock(t, network, ledger.UnsignedTransaction{Kind: ledger.KindPayment, Account: 5, Sequence: 1, Outputs: rows}, 5)
+		network.Execute(ledger.UnsignedTransaction{Kind: ledger.KindPayment, Account: 5, Sequence: 1, Outputs: rows}, 5)
 		exportChain(t, network, path)
 		text, _ := writeReports(t, network.Genesis, path, Bounds{}, &payout.List{Rows: []payout.Row{{Number: 2, Output: rows[0]}}})
 		requireOnce(t, text,
@@ -159,23 +159,23 @@ func TestReportsAccountForTheMoneyInAPayout(t *testing.T) {
 		approve := func(base chain.Hash, rows ...ledger.Output) chain.Hash {
 			revision := &ledger.Revision{Name: "week", Base: base, TransactionCount: 1}
 			revision.Digest = system.ComputeApprovalDigest([]uint32{5}, rows)
-			executeBlock(t, network, ledger.UnsignedTransaction{
+			network.Execute(ledger.UnsignedTransaction{
 				Kind: ledger.KindFundPayout, ExpirySlot: 1000, Account: 1, Payout: id, Payers: []uint32{5}, Outputs: rows, Revision: revision,
 			}, "approver-1", "approver-2")
 			return revision.Digest
 		}
 		paid := ledger.Output{Recipient: 2, Amount: 200}
 		first := approve(chain.Hash{}, paid, ledger.Output{Recipient: 3, Amount: 999})
-		executeBlock(t, network, ledger.UnsignedTransaction{Kind: ledger.KindPayout, Account: 5, Payout: id, Outputs: []ledger.Output{paid}}, 5)
+		network.Execute(ledger.UnsignedTransaction{Kind: ledger.KindPayout, Account: 5, Payout: id, Outputs: []ledger.Output{paid}}, 5)
 		approve(first, ledger.Output{Recipient: 4, Amount: 2 * apitest.OpeningBalance}) // rejected
 		approve(first, ledger.Output{Recipient: 3, Amount: 300})
-		executeBlock(t, network, ledger.UnsignedTransaction{Kind: ledger.KindPayment, Account: 5, Sequence: 1, Outputs: []ledger.Output{paid}}, 5)
+		network.Execute(ledger.UnsignedTransaction{Kind: ledger.KindPayment, Account: 5, Sequence: 1, Outputs: []ledger.Output{paid}}, 5)
 		path := filepath.Join(t.TempDir(), "chain")
 		exportChain(t, network, path)
 		text, _ := writeReports(t, network.Genesis, path, Bounds{}, sampleList)
 		requireOnce(t, text, "\n1,5,XTS,60000.00,0.00,0.00,60000.00\n", "\npayout week,3.00,XTS\n", approvers+",#1,3.00\n")
 
-		executeBlock(t, network, ledger.UnsignedTransaction{Kind: ledger.KindClosePayout, Payout: id}, "approver-1", "approver-2")
+		network.Execute(ledger.UnsignedTransaction{Kind: ledger.KindClosePayout, ExpirySlot: 1000, Payout: id}, "approver-1", "approver-2")
 		exportChain(t, network, path)
 		text, _ = writeReports(t, network.Genesis, path, Bounds{}, sampleList)
 		requireOnce(t, text,

@@ -23,6 +23,7 @@ import (
 	"github.com/bilvana/mixledger/internal/crypto/bls"
 	"github.com/bilvana/mixledger/internal/ledger"
 	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
+	"github.com/bilvana/mixledger/internal/ledger/system"
 	"github.com/bilvana/mixledger/internal/office/api"
 	"github.com/bilvana/mixledger/internal/storage/store"
 )
@@ -100,8 +101,15 @@ func NewGenesis(accountCount int) (*chain.Genesis, ledger.Allocation, []*bls.Pri
 
 // Start returns a running network with an honest validator at the address "honest:1".
 func Start(t *testing.T, accountCount int) *Network {
+	return StartInFormat(t, accountCount, chain.CurrentFormat)
+}
+
+// StartInFormat is Start for a test that needs the transactions of an earlier format. Until Upgrade, its API serves
+// only blocks.
+func StartInFormat(t *testing.T, accountCount int, format chain.Format) *Network {
 	n := &Network{t: t, listeners: make(map[string]*pipelistener.Listener)}
 	n.Genesis, n.allocation, n.Signers = NewGenesis(accountCount)
+	n.Genesis.Format = format
 	n.header, n.directory = n.Genesis.Header(), n.Genesis.Directory()
 	var err error
 	if n.State, err = ledgerstate.NewState(n.Genesis, n.allocation); err != nil {
@@ -231,6 +239,51 @@ func (n *Network) ChangeRoster(change chain.RosterChange, added ...*bls.PrivateK
 	n.change, n.Signers = &change, append(n.Signers, added...)
 }
 
+// Upgrade returns after a restart block and the first block of the current format.
+func (n *Network) Upgrade() {
+	n.ChangeRoster(chain.RosterChange{Epoch: n.directory.Roster.Epoch, RestartHeight: n.State.GetSummary().Height + 1, Format: chain.CurrentFormat})
+	n.AdvanceBlocks(2)
+}
+
+// GetFormat returns the format of the next block.
+func (n *Network) GetFormat() chain.Format {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.directory.Roster.Format
+}
+
+// Execute signs contents with the keys of signers, and returns after its block. Before format 5, an account kind
+// gets EncodingPacked.
+func (n *Network) Execute(contents ledger.UnsignedTransaction, signers ...any) ledger.Transaction {
+	n.t.Helper()
+	if contents.Kind.GetClass() == ledger.ClassAccount && n.GetFormat() < chain.Format5 {
+		contents.Encoding = ledger.EncodingPacked
+	}
+	var keys []ed25519.PrivateKey
+	for _, signer := range signers {
+		keys = append(keys, DeriveKey(signer))
+	}
+	transaction, err := contents.Sign(n.Genesis.ID(), keys...)
+	if err == nil {
+		err = n.Submit(n.t.Context(), [][]byte{transaction})
+	}
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	n.AdvanceBlocks(1)
+	return transaction
+}
+
+// BuildApproval returns the first approval of the payout with id, which account 0 funds and pays. rows must ascend.
+func BuildApproval(id ledger.PayoutID, rows ...ledger.Output) ledger.UnsignedTransaction {
+	const expirySlot = 1000
+	payers := []uint32{0}
+	return ledger.UnsignedTransaction{
+		Kind: ledger.KindFundPayout, ExpirySlot: expirySlot, Payout: id, Payers: payers, Outputs: rows,
+		Revision: &ledger.Revision{Digest: system.ComputeApprovalDigest(payers, rows), TransactionCount: 1},
+	}
+}
+
 // AdvanceBlocks returns after count block intervals of the bubble's clock.
 func (n *Network) AdvanceBlocks(count int) {
 	<-time.After(time.Duration(count)*n.Genesis.Parameters.BlockInterval + time.Millisecond)
@@ -253,7 +306,10 @@ func (n *Network) produceBlock() error {
 	}
 	height, chainID := n.header.Height+1, n.Genesis.ID()
 	var actions chain.Actions
-	if n.change != nil {
+	var round uint32
+	if n.change != nil && n.change.RestartHeight != 0 {
+		actions.Change, round = &chain.CertifiedChange{Change: *n.change}, chain.RestartRound
+	} else if n.change != nil {
 		signers, signature := n.signAsQuorum(n.change.SignBytes(chainID))
 		actions.Change = &chain.CertifiedChange{Change: *n.change, Signers: signers, Signature: signature}
 	}
@@ -262,13 +318,16 @@ func (n *Network) produceBlock() error {
 		return err
 	}
 	execution := n.State.Execute(height, []*ledgerstate.Batch{batch}, cmp.Or(n.maxBlockBytes, n.Genesis.Parameters.MaxBlockBytes))
-	block, err := assembly.Parent{Genesis: n.Genesis, Header: n.header, Directory: n.directory}.Assemble(new(bls.Scheme), execution, actions, 0, 0)
+	block, err := assembly.Parent{Genesis: n.Genesis, Header: n.header, Directory: n.directory}.Assemble(new(bls.Scheme), execution, actions, 0, round)
 	if err != nil {
 		return err
 	}
 	block.Header.Slot = cmp.Or(n.falseSlots[height], height)
 	proof := chain.BlockProof{Header: block.Header}
-	vote := chain.Vote{Type: chain.Precommit, Height: height, Block: proof.Header.Hash()}
+	if round != 0 {
+		proof.Certificate.Round = round + 1
+	}
+	vote := chain.Vote{Type: chain.Precommit, Height: height, Round: proof.Certificate.Round, Block: proof.Header.Hash()}
 	proof.Certificate.Signers, proof.Certificate.Signature = n.signAsQuorum(vote.SignBytes(chainID))
 	if n.change != nil {
 		n.transitions = append(n.transitions, chain.Transition{Proof: proof, Change: *n.change}.Append(nil))
@@ -286,8 +345,18 @@ func (n *Network) GetState() (*ledgerstate.State, error) { return n.State, nil }
 // LoadAllocation implements api.Backend.
 func (n *Network) LoadAllocation() (ledger.Allocation, error) { return n.allocation, nil }
 
-// Submit implements api.Backend.
+// Submit implements api.Backend. It refuses what the format does not admit, so that no test relies on a dropped transaction.
 func (n *Network) Submit(_ context.Context, transactions [][]byte) error {
+	for _, transaction := range transactions {
+		contents, err := ledger.Transaction(transaction).Decode()
+		if err != nil {
+			return err
+		}
+		if isOld, format := !contents.IsCurrent(), n.GetFormat(); isOld && format >= chain.Format5 ||
+			!isOld && format < chain.Format5 && contents.Kind.GetClass() == ledger.ClassAccount {
+			return fmt.Errorf("format %d does not admit this %v", format, contents.Kind)
+		}
+	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.pending = append(n.pending, slices.Concat(transactions...)...)
