@@ -169,7 +169,9 @@ func TestCodeIsVoidOnlyOnceItHasLeftTheWindow(t *testing.T) {
 		buyer, seller := n.openOfflinePhone(0), n.connectPhone(1, lossless)
 		var codes []string
 		for number := range ledger.WindowSize + 1 {
-			codes = append(codes, buyer.signCode(fmt.Sprint(number), newOutput(1, 1), ""))
+			if codes = append(codes, buyer.signCode(fmt.Sprint(number), newOutput(1, 1), "")); number == 2 {
+				buyer.acceptReceipt(seller.carry(codes[2], StatusConfirmed, settleTimeout)) // It raises the buyer's limit.
+			}
 		}
 		buyer.acceptReceipt(seller.carry(codes[ledger.WindowSize], StatusConfirmed, settleTimeout))
 		if void, _ := buyer.GetPayment("0"); !void.NeedsCode || void.Code != "" || !buyer.hasStatus("1", StatusSent) {
@@ -178,7 +180,7 @@ func TestCodeIsVoidOnlyOnceItHasLeftTheWindow(t *testing.T) {
 		_, err := seller.Carry(codes[0])
 		n.Require(err)
 		buyer.acceptReceipt(seller.carry(codes[1], StatusConfirmed, settleTimeout))
-		n.ExpectSpent(0, 2)
+		n.ExpectSpent(0, 3)
 	})
 }
 
@@ -379,10 +381,7 @@ func TestReceiptOfAnExpiredCodeGivesANewCodeOrARemedy(t *testing.T) {
 			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 				buyer, seller := n.openOfflinePhone(0), n.connectPhone(1, lossless)
 				code := buyer.signCode("late", newOutput(1, 5), "")
-				for number := range ledger.WindowSize + 4 {
-					buyer.signCode(fmt.Sprint(number), newOutput(2, 1), "")
-				}
-				n.execute(buyer.listSigned()[uncarriedCount:]...)
+				buyer.executeLaterCodes(seller, uncarriedCount)
 				payment, err := buyer.AcceptReceiptCode(seller.carry(code, StatusCancelled, time.Hour).ReceiptCode)
 				if !errors.Is(err, expected) || err == nil && (payment.Code == "" || payment.Code == code) {
 					n.t.Errorf("the receipt gives %+v and %v, expected a new code or %v", payment, err, expected)

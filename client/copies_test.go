@@ -35,13 +35,6 @@ func (p *testPhone) payWithNewKey(key string, outputs ...Output) {
 	p.n.Require(err)
 }
 
-// readHistory returns once the wallet has a new statement, and has read the transactions of other copies.
-func (p *testPhone) readHistory() *testPhone {
-	p.n.t.Helper()
-	p.checkBalance().n.WaitUntil("the history is read", time.Hour, func() bool { return readWallet(p, (*wallet).countUnread) == 0 })
-	return p
-}
-
 // checkBalance returns once the wallet has a new statement.
 func (p *testPhone) checkBalance() *testPhone {
 	p.n.t.Helper()
@@ -106,8 +99,8 @@ func TestOlderCopyDoesNotRepeatAnOrderWithTheSequenceNumberOfAnUncarriedCode(t *
 			phone.n.t.Errorf("the repeat is %+v and its receipt gives %v, expected ReasonAlreadyPaid and ErrNoReceipt", payment, err)
 		}
 		phone.expectBalance(openingBalance - 100)
-		phone.payAndConfirm("new", newOutput(2, 100))
-		phone.n.ExpectSpent(0, 200)
+		phone.waitUntilReplaced()
+		phone.n.ExpectSpent(0, 100)
 	})
 }
 
@@ -121,8 +114,9 @@ func TestOlderCopyGetsTheResultOfEachRowOfARepeatedList(t *testing.T) {
 		phone.pay("list", list...)
 		original, _ = phone.waitForStatus("list", StatusConfirmed, recoveryTimeout)
 	}, func(phone *testPhone) {
+		repeated := phone.n.restoreFromPhrase(0).settle((*Client).Pay, Order{Key: "list", Outputs: list, IsRepeat: true})
 		phone.pay("list", list...)
-		repeated, _ := phone.waitForStatus("list", StatusConfirmed, recoveryTimeout)
+		phone.waitUntilReplaced()
 		if !slices.EqualFunc(repeated.Rows, original.Rows, func(a, b Row) bool { return a.Status == b.Status }) {
 			phone.n.t.Errorf("the repeat has rows %+v, expected the statuses of %+v", repeated.Rows, original.Rows)
 		}
@@ -139,8 +133,7 @@ func TestOlderCopyRecognisesAPaymentThatWasMerged(t *testing.T) {
 	}, func(phone *testPhone) {
 		phone.payAndConfirm("3", newOutput(2, 1))
 		phone.n.ExpectSpent(0, 10)
-		phone.payAndConfirm("new", newOutput(2, 1))
-		phone.n.ExpectSpent(0, 11)
+		phone.waitUntilReplaced()
 	})
 }
 
@@ -153,8 +146,8 @@ func TestOlderCopyDoesNotSendASaleThatALaterOnePaid(t *testing.T) {
 	}
 	runWithOlderCopy(t, func(phone *testPhone) { sendSale(phone, paidSaleID, 5) }, func(phone *testPhone) {
 		sendSale(phone, paidSaleID, 5)
-		sendSale(phone, strings.Repeat("cd", saleIDSize), 7)
-		phone.n.ExpectSpent(0, 12)
+		phone.waitUntilReplaced()
+		phone.n.ExpectSpent(0, 5)
 	})
 }
 
@@ -173,7 +166,7 @@ func TestWalletRestoredFromItsPhrasePaysWithinFourSlots(t *testing.T) {
 		restored.pay("next-rent", newOutput(2, 100))
 		restored.payWithNewKey("random", newOutput(2, 100))
 		restored.waitForStatus("random", StatusConfirmed, 4*slotLength)
-		restored.waitForStatus("next-rent", StatusConfirmed, 24*slotLength) // It waits for 61 entries.
+		restored.waitForStatus("next-rent", StatusConfirmed, 0)
 		restored.waitForStatus("rent", StatusConfirmed, 0)
 		n.ExpectSpent(0, 360)
 	})
@@ -187,7 +180,7 @@ func TestWalletRestoredFromItsPhraseNeedsNoHistory(t *testing.T) {
 		restored.pay("rent", newOutput(2, 100))
 		restored.payWithNewKey("random", newOutput(2, 7))
 		restored.restartUntil("the order is confirmed", 3, func() bool { return restored.hasStatus("random", StatusConfirmed) })
-		restored.waitForStatus("rent", StatusHeld, recoveryTimeout)
+		restored.waitForStatus("rent", StatusConfirmed, recoveryTimeout)
 		n.ExpectSpent(0, 107)
 	})
 }
@@ -212,7 +205,9 @@ func TestCodeOfAnotherCopyIsVoidOnceItsSaleIsSentDirectly(t *testing.T) {
 
 func TestCodeThatExecutesAfterTheBalanceCheckIsNotPaidAgain(t *testing.T) {
 	runWithUncarriedCode(t, func(second *testPhone, uncarried ledger.Transaction) {
-		second.checkBalance().n.execute(uncarried)
+		second.checkBalance()
+		time.Sleep(slotLength) // The answer to the repeated query precedes the code.
+		second.n.execute(uncarried)
 		second.n.ExpectSpent(0, 100)
 		second.payAndConfirm("rent", newOutput(2, 100))
 		second.n.ExpectSpent(0, 100)
@@ -235,8 +230,8 @@ func TestOriginalPaysNothingAgainAfterACopyHasPaid(t *testing.T) {
 		phone.n.execute(phone.listSigned()...)
 		phone.sendDirectly("rent")
 		phone.waitForStatus("rent", StatusConfirmed, recoveryTimeout)
-		phone.payAndConfirm("new", newOutput(2, 7))
-		phone.n.ExpectSpent(0, 107)
+		phone.waitUntilReplaced()
+		phone.n.ExpectSpent(0, 100)
 	})
 }
 
@@ -271,8 +266,8 @@ func TestBackupDoesNotPayAnOrderWhoseCancellationIsProven(t *testing.T) {
 		n.Update(func() { n.Validators[0].IsCensoring = false })
 		phone.waitForStatus("rent", StatusCancelled, recoveryTimeout)
 
-		phone.restoreOnline(backup).waitForStatus("rent", StatusCancelled, recoveryTimeout)
-		n.ExpectSpent(0, 0)
+		phone.restoreOnline(backup).waitUntilReplaced()
+		n.expectSpentFinally(0)
 	})
 }
 
@@ -377,8 +372,8 @@ func TestBackupDoesNotPayAnOrderThatWasCancelledBeforeSigning(t *testing.T) {
 		}
 		phone.restoreOnline(phone.config.Store).waitForStatus("rent", StatusCancelled, recoveryTimeout)
 
-		phone.restoreOnline(backup).waitForStatus("rent", StatusCancelled, recoveryTimeout)
-		n.ExpectSpent(0, 0)
+		phone.restoreOnline(backup).waitUntilReplaced()
+		n.expectSpentFinally(0)
 	})
 }
 
@@ -433,103 +428,65 @@ func TestEveryRunningCopyGetsReplies(t *testing.T) {
 	}
 }
 
-func TestOrderIsHeldOnceTheLedgerMayHaveDroppedItsRecord(t *testing.T) {
+// Wide rows give the list more transactions than the wallet may sign without a proof.
+func TestListOfMoreTransactionsThanTheLimitNeverPauses(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-		phone := n.openOfflinePhone(0)
-		phone.pay("paid", newOutput(2, 100))
-		phone.pay("dismissed", newOutput(2, 7))
-		backup := phone.copyStore()
-		phone.signCode("uncarried", newOutput(1, 9), "")
-		phone.restoreOnline(phone.config.Store).waitForStatus("dismissed", StatusConfirmed, recoveryTimeout)
-		n.executeCancels(0, ledger.OrderGeneration, 1)
-		n.executeCancels(0, 2*ledger.OrderGeneration, 1)
-
-		phone.restoreOnline(backup).waitForStatus("paid", StatusHeld, recoveryTimeout)
-		phone.start().requestCancel("dismissed")
-		time.Sleep(settleTimeout)
-		n.ExpectSpent(0, 107)
-		if payment, err := phone.ResolveHeld("dismissed", false); err != nil || payment.Status != StatusDismissed {
-			n.t.Errorf("ResolveHeld gave %s and error %v, expected a dismissed payment", payment.Status, err)
-		}
-		if _, err := phone.ResolveHeld("dismissed", true); !errors.Is(err, ErrNotHeld) {
-			n.t.Errorf("a second ResolveHeld gave %v, expected ErrNotHeld", err)
-		}
-		_, err := phone.ResolveHeld("paid", true)
-		n.Require(err)
-		phone.start().waitForStatus("paid", StatusConfirmed, settleTimeout)
-		n.ExpectSpent(0, 107)
-	})
-}
-
-func TestListOfMorePartsThanItsFirstLimitIsNeverHeld(t *testing.T) {
-	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-		phone, list := n.connectPhone(0, lossless), slices.Repeat(buildList(250, 3), 39)
+		const packetCount, rowsPerPacket = ledger.WindowSize + 8, 41
+		phone, list := n.connectPhone(0, lossless), buildList(packetCount*rowsPerPacket, 1<<47)
 		phone.signCode("uncarried", newOutput(1, 9), "")
 		phone.pay("list", list...)
-		phone.waitForStatus("list", StatusConfirmed, 90*slotLength)
-		n.ExpectSpent(0, 3*uint64(len(list)))
+		time.Sleep((packetCount + 2) * slotLength)
+		if phone.waitForStatus("list", StatusRejected, 0); len(n.ListExecuted(0)) <= ledger.WindowSize {
+			n.t.Errorf("the list took %d transactions, expected about %d", len(n.ListExecuted(0)), packetCount)
+		}
 	})
 }
 
-// The store is copied after the order is entered, and before the restored wallet has its first proof.
-func TestCopyOfARestoredWalletWithoutAProofDoesNotPayAgain(t *testing.T) {
-	for name, testCase := range map[string]struct {
-		laterSequences []uint64
-		expected       Status
-	}{
-		"record kept":    {nil, StatusConfirmed},
-		"record dropped": {[]uint64{ledger.OrderGeneration, 2 * ledger.OrderGeneration}, StatusHeld},
-	} {
-		for _, isRestarted := range []bool{true, false} {
-			t.Run(fmt.Sprintf("%s, restarted %v", name, isRestarted), func(t *testing.T) {
-				runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-					n.Update(func() { n.RewriteAnswer = func(ledger.Request, []byte) []byte { return nil } })
-					phone := n.restoreFromPhrase(0)
-					phone.pay("rent", newOutput(2, 100))
-					// This has the bytes that a copy signs.
-					first := n.openOfflinePhone(0)
-					first.signCode("rent", newOutput(2, 100), "")
-					n.execute(first.listSigned()...)
-					for _, sequence := range testCase.laterSequences {
-						n.executeCancels(0, sequence, 1)
-					}
-					if isRestarted {
-						phone.start()
-					} else {
-						time.Sleep(time.Minute)
-					}
-					n.Update(func() { n.RewriteAnswer = nil })
-					phone.waitForStatus("rent", testCase.expected, recoveryTimeout)
-					n.ExpectSpent(0, 100)
-				})
-			})
+// expectNoFalseRefusal fails if the phone shows a row as rejected or cancelled.
+func (p *testPhone) expectNoFalseRefusal() {
+	p.n.t.Helper()
+	for _, payment := range p.ListPayments() {
+		if slices.ContainsFunc(payment.Rows, func(row Row) bool { return row.Status == StatusRejected || row.Status == StatusCancelled }) {
+			p.n.t.Errorf("payment %q has a refused row, although the original has paid it", payment.Key)
 		}
 	}
 }
 
-// The order is entered anew one transaction after it was paid, and its code is void by the time that it is sent.
-func TestOrderThatIsEnteredAnewDoesNotOutlastItsRecord(t *testing.T) {
-	for expected, codeCount := range map[Status]int{StatusConfirmed: 10, StatusHeld: 2 * ledger.OrderGeneration} {
-		t.Run(string(expected), func(t *testing.T) {
+func TestOlderCopyNeitherRepeatsNorCancelsWhatALaterOnePaid(t *testing.T) {
+	for name, testCase := range map[string]struct{ paymentCount, rowCount int }{"single": {1, 1}, "singles": {4, 1}, "merged": {30, 1}, "lists": {2, 200}} {
+		t.Run(name, func(t *testing.T) {
 			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-				n.connectPhone(0, lossless).payAndConfirm("rent", newOutput(2, 100))
-				restored := n.restoreFromPhrase(0).readHistory()
-				restored.signCode("rent", newOutput(2, 100), "")
-				for number := range codeCount {
-					restored.signCode(fmt.Sprint(number), newOutput(1, 1), "")
-					if number%10 == 9 || number == codeCount-1 {
-						n.execute(slices.DeleteFunc(restored.listSigned(), func(signed ledger.Transaction) bool {
-							contents, _ := signed.Decode()
-							return contents.Outputs[0].Amount != 1
-						})...)
-						restored.checkBalance()
-					}
+				phone := n.connectPhone(0, lossless)
+				n.AdvanceToOffset(time.Second)
+				for number := range testCase.paymentCount {
+					phone.pay(fmt.Sprint(number), buildList(testCase.rowCount, 7)...)
 				}
-				restored.sendDirectly("rent")
-				time.Sleep(recoveryTimeout)
-				n.ExpectSpent(0, uint64(100+codeCount))
-				restored.waitForStatus("rent", expected, 0)
+				backup := phone.copyStore()
+				phone.waitForStatus(fmt.Sprint(testCase.paymentCount-1), StatusConfirmed, recoveryTimeout)
+				phone.payAndConfirm("later", newOutput(1, 1000))
+
+				phone.restore(backup).requestCancel("0")
+				phone.pay("later", newOutput(1, 1000))
+				phone.signCode("code", newOutput(1, 5), "")
+				phone.waitUntilReplaced()
+				n.expectSpentFinally(uint64(1000 + 7*testCase.paymentCount*testCase.rowCount))
+				phone.expectNoFalseRefusal()
 			})
 		})
 	}
+}
+
+// Each repeated order reproduces its transaction, until a confirmation shows an entry that the copy has not signed.
+func TestOlderCopyThatRepeatsOrdersInTurnPaysNoneAgain(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone := n.connectPhone(0, lossless)
+		backup := phone.copyStore()
+		for _, key := range []string{"a", "b", "c"} {
+			phone.payAndConfirm(key, newOutput(1, 100))
+		}
+		phone.restore(backup).payAndConfirm("a", newOutput(1, 100))
+		_, err := phone.start().Pay(Order{Key: "b", Outputs: []Output{newOutput(1, 100)}})
+		n.expectError(err, ErrReplaced)
+		n.expectSpentFinally(300)
+	})
 }

@@ -43,7 +43,7 @@ func (s *failingStore) Commit(changes map[string][]byte) error {
 func TestCrashAroundEveryCommitPaysExactlyOnce(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		const commitCount = 6 // two orders, then two packets and their two answers
-		orders := []Order{{Key: "single", Outputs: []Output{newOutput(299, 7)}}, {Key: "list", Outputs: buildList(200, 1000)}}
+		orders := []Order{{Key: "single", Outputs: []Output{newOutput(299, 7)}}, {Key: "list", Outputs: buildList(200, 1000), IsRepeat: true}}
 		var phones []*testPhone
 		for account := range uint32(2 * commitCount) {
 			phone := n.newPhone(account+280, lossless)
@@ -169,28 +169,7 @@ func TestChangedAddressKeepsTheSession(t *testing.T) {
 	})
 }
 
-func TestTwoPhonesOfOneWalletEachPayOnce(t *testing.T) {
-	runNetwork(t, 1, nil, func(n *testNetwork) {
-		phones := []*testPhone{n.restoreFromPhrase(0), n.restoreFromPhrase(0)}
-		for index, phone := range phones {
-			phone.pay(fmt.Sprint("own-", index), newOutput(1, 50))
-			phone.pay("shared", newOutput(1, 7))
-		}
-		for index, phone := range phones {
-			own, _ := phone.waitForStatus(fmt.Sprint("own-", index), StatusConfirmed, 5*time.Minute)
-			phone.waitForStatus("shared", StatusConfirmed, 5*time.Minute)
-			isReported := func(executed ledger.ExecutedTransaction) bool {
-				return executed.ID.String() == own.Rows[0].TransactionID
-			}
-			if !slices.ContainsFunc(n.ListExecuted(0), isReported) {
-				n.t.Errorf("phone %d reports %+v, which the ledger lacks", index, own)
-			}
-		}
-		n.ExpectSpent(0, 107)
-	})
-}
-
-func TestPhoneCatchesUpWithAnotherPhonesHistory(t *testing.T) {
+func TestOnlyARestoredPhoneContinuesAnotherPhonesHistory(t *testing.T) {
 	runNetwork(t, 1, nil, func(n *testNetwork) {
 		const batchCount, batchSize = 8, 7
 		original := n.connectPhone(4, lossless)
@@ -199,10 +178,10 @@ func TestPhoneCatchesUpWithAnotherPhonesHistory(t *testing.T) {
 				original.waitForStatus(fmt.Sprint(i), StatusConfirmed, settleTimeout)
 			}
 		}
-		// This phone signs sequence number 0, and must page back to it before it signs again.
+		// This phone signs sequence number 0, which is taken.
 		stale := n.connectPhone(4, lossless)
 		stale.pay("stale", newOutput(1, 1000))
-		stale.waitForStatus("stale", StatusConfirmed, 10*time.Minute)
+		stale.waitUntilReplaced()
 
 		restored := n.restoreFromPhrase(4)
 		restored.pay("restored", newOutput(1, 20000))
@@ -210,7 +189,7 @@ func TestPhoneCatchesUpWithAnotherPhonesHistory(t *testing.T) {
 		if statuses := restored.listStatuses("restored"); restored.start().GetBalance().Account.GetIndex() != 4 || slices.Contains(statuses[1:], StatusQueued) {
 			n.t.Errorf("balance is %+v after statuses %v, expected account 4 and one signature", restored.GetBalance(), statuses)
 		}
-		n.ExpectSpent(4, batchCount*batchSize+1000+20000)
+		n.ExpectSpent(4, batchCount*batchSize+20000)
 	})
 }
 

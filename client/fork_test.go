@@ -169,13 +169,14 @@ func TestListedPaymentBehindAFullHistoryReportsTheFork(t *testing.T) {
 func TestSearchBehindAFullHistoryEndsWithoutAFork(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		seller, buyer := n.connectPhone(1, lossless), n.connectPhone(0, lossless)
+		payer := n.connectPhone(2, lossless)
 		for _, key := range []string{"first", "second"} {
 			sale, err := seller.NewSale(7)
 			n.Require(err)
 			code, err := seller.CarryForSale(sale, buyer.signCode(sale.ID, newOutput(1, 7), sale.ID))
 			n.Require(err)
 			n.WaitUntil("the sale is paid", settleTimeout, func() bool { return seller.isCarriedConfirmed(code.ID) })
-			n.connectPhone(2, lossless).payAndConfirm(key, slices.Repeat([]Output{newOutput(1, 3)}, 6*DefaultHistoryLimit)...)
+			payer.payAndConfirm(key, slices.Repeat([]Output{newOutput(1, 3)}, 6*DefaultHistoryLimit)...)
 			n.Require(seller.RequestIncoming())
 			n.WaitUntil("the reading ends", 20*slotLength, func() bool { return !seller.GetBalance().QueryPending })
 			countSearches := func(w *wallet) int { return len(w.fork.Searches) }

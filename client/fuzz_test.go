@@ -61,7 +61,7 @@ func FuzzReceiptProof(f *testing.F) {
 func FuzzRecords(f *testing.F) {
 	network, store := newOfflineNetwork(f), new(MemoryStore)
 	original := openOfflineClient(f, network, store)
-	_, err := original.Pay(Order{Key: "k", Outputs: buildList(200, 1000)})
+	_, err := original.Pay(Order{Key: "k", Outputs: buildList(200, 1000), IsRepeat: true})
 	requireNoError(f, err)
 	original.wallet.submitRequest(func(uint64, []byte) {})
 	records, _ := store.Load()

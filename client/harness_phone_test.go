@@ -63,9 +63,10 @@ func (n *testNetwork) connectPhone(account uint32, link string) *testPhone {
 	return phone
 }
 
+// pay enters a list as a new one, whatever the latest list.
 func (p *testPhone) pay(key string, outputs ...Output) {
 	p.n.t.Helper()
-	_, err := p.Pay(Order{Key: key, Outputs: outputs})
+	_, err := p.Pay(Order{Key: key, Outputs: outputs, IsRepeat: true})
 	p.n.Require(err)
 }
 

@@ -28,6 +28,16 @@ type testNetwork struct {
 	network *Network
 }
 
+// runOldNetwork calls test with a network of format 4.
+func runOldNetwork(t *testing.T, test func(n *testNetwork)) {
+	t.Helper()
+	phonenet.RunInFormat4(t, useShortDelays, func(t *testing.T, n *phonenet.Network) {
+		network, err := NewNetwork(n.GenesisFile)
+		n.Require(err)
+		test(&testNetwork{n, t, network})
+	})
+}
+
 // runNetwork calls test with a network of entryCount entries, one middle and one exit.
 func runNetwork(t *testing.T, entryCount int, adjust func(*chain.Parameters), test func(n *testNetwork)) {
 	t.Helper()

@@ -45,46 +45,19 @@ func TestIdempotencyKeyIsRememberedAfterMoreThan10000LaterPayments(t *testing.T)
 	}
 }
 
-func TestEarlierListIsRecognisedInAnyOrderAfterItLeavesTheHistory(t *testing.T) {
-	runNetwork(t, 1, nil, func(n *testNetwork) {
-		phone, list, cancelled := n.newPhone(0, lossless), buildList(3, 5), buildList(3, 6)
-		phone.config.HistoryLimit = 1
-		phone.start().pay("cancelled", cancelled...)
-		_, err := phone.Cancel("cancelled")
-		n.Require(err)
-		phone.waitForStatus("cancelled", StatusCancelled, settleTimeout)
-		phone.pay("list", list...)
-		slices.Reverse(list)
-		if match, found := phone.FindMatchingList(list); !found || match.Key != "list" {
-			n.t.Errorf("the open list gave %+v", match)
-		}
-		paid, _ := phone.waitForStatus("list", StatusConfirmed, settleTimeout)
-		phone.pay("later", newOutput(1, 1))
-		phone.waitForStatus("later", StatusConfirmed, settleTimeout)
-		if match, found := phone.start().FindMatchingList(list); !found || match.Key != "" || !match.CreatedAt.Equal(paid.CreatedAt) {
-			n.t.Errorf("the pruned list gave %+v", match)
-		}
-		for _, other := range [][]Output{cancelled, list[:2], {newOutput(1, 1)}} {
-			if _, found := phone.FindMatchingList(other); found {
-				n.t.Errorf("%v matches", other)
-			}
-		}
-	})
-}
-
 func TestListOf250RowsOf30BitsTakesThreePackets(t *testing.T) { payListOf250Rows(t, true, 3) }
 
-func TestListWithACallersKeyTakesTwoMoreSlots(t *testing.T) { payListOf250Rows(t, false, 5) }
+func TestListThatNeedsAProofTakesTwoMoreSlots(t *testing.T) { payListOf250Rows(t, false, 5) }
 
-func payListOf250Rows(t *testing.T, isKeyNew bool, slotCount time.Duration) {
+func payListOf250Rows(t *testing.T, isRepeat bool, slotCount time.Duration) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone, outputs := n.connectPhone(0, lossless), buildList(250, 1000)
 		for index := 0; index < len(outputs); index += 50 {
-			outputs[index].Recipient = AccountFromIndex(1<<20 - 1)
+			outputs[index].Recipient = AccountFromIndex(1<<20 - 1 - uint32(index))
 		}
 		time.Sleep(2 * slotLength)
 		n.AdvanceToOffset(0)
-		_, err := phone.Pay(Order{Key: "list", Outputs: outputs, IsKeyNew: isKeyNew})
+		_, err := phone.Pay(Order{Key: "list", Outputs: outputs, IsRepeat: isRepeat})
 		n.Require(err)
 		phone.waitForStatus("list", StatusConfirmed, slotCount*slotLength+5*time.Second)
 		n.ExpectSpent(0, 245*1000)
@@ -137,6 +110,21 @@ func TestReceiptDisclosesNoOtherPaymentOfItsTransaction(t *testing.T) {
 			if receipt, err := n.network.VerifyReceipt(files[0]); err != nil || !slices.Equal(receipt.Rows, payment.Rows) {
 				n.t.Errorf("receipt has rows %v and error %v, expected %v", receipt.Rows, err, payment.Rows)
 			}
+		}
+	})
+}
+
+func TestHistoryKeepsTheOrderOfOutcomesAcrossARestart(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone := n.newPhone(0, lossless)
+		phone.config.HistoryLimit = 2
+		phone.start().signCode("first", newOutput(1, 3), "")
+		phone.payAndConfirm("second", newOutput(1, 1))
+		phone.sendDirectly("first")
+		phone.waitForStatus("first", StatusConfirmed, recoveryTimeout)
+		phone.start().payAndConfirm("third", newOutput(1, 1))
+		if _, err := phone.GetPayment("first"); err != nil {
+			n.t.Errorf("the second newest outcome gave %v, expected it in the history", err)
 		}
 	})
 }

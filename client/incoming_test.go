@@ -15,7 +15,7 @@ func TestOldIncomingPaymentIsNotDatedAfterALaterSale(t *testing.T) {
 		time.Sleep(2 * slotLength)
 		n.AdvanceToOffset(phonenet.CommitOffset - 100*time.Millisecond)
 		rows := []ledger.Output{{Recipient: 1, Amount: 500}}
-		batch, err := n.State.Check(n.signAs(0, ledger.UnsignedTransaction{Kind: ledger.KindPayment, Packed: true, Outputs: rows}))
+		batch, err := n.State.Check(n.signAs(0, ledger.UnsignedTransaction{Kind: ledger.KindPayment, Outputs: rows}))
 		n.Require(err)
 		n.Update(func() {
 			n.Pool.Add(batch)

@@ -25,14 +25,17 @@ func TestCopiedOrRestoredWalletPaysByCodesWithoutEverConnecting(t *testing.T) {
 	for _, origin := range []string{"copy", "phrase"} {
 		t.Run(origin, func(t *testing.T) {
 			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-				n.connectPhone(0, lossless).payAndConfirm("earlier", newOutput(2, 100))
+				earlier := n.connectPhone(0, lossless)
+				earlier.payAndConfirm("earlier", newOutput(2, 100))
 				buyer, seller := n.newPhone(0, lossless), n.connectPhone(1, lossless)
+				if origin == "copy" {
+					buyer.config.Store = earlier.copyStore()
+				}
 				credentials := &buyer.config.Credentials
 				buyer.config.Offline, credentials.Restored, credentials.Enrolled = true, origin == "phrase", origin == "copy"
 				buyer.start().carryQuery(seller, buyer.SignBalanceCode)
-				for buyer.carryQuery(seller, buyer.SignHistoryCode) {
-				}
-				const codeCount = 2*ledger.OrderGeneration + 10
+				n.Require(buyer.ConfirmNewKeys())
+				const codeCount = 2*ledger.RememberedCount + 10
 				for first := 0; first < codeCount; first += 2 {
 					// Only every other receipt is scanned.
 					_, err := seller.Carry(buyer.signCode(fmt.Sprint(first), newOutput(1, 1), ""))
@@ -52,22 +55,23 @@ func TestCopiedOrRestoredWalletPaysByCodesWithoutEverConnecting(t *testing.T) {
 
 func TestReceiptOfAVoidCodeGivesTheBuyerANewCodeForTheSale(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-		n.connectPhone(0, lossless).payAndConfirm("earlier", newOutput(2, 100))
-		staleCopy, seller := n.openOfflinePhone(0), n.connectPhone(1, lossless)
+		buyer, seller := n.openOfflinePhone(0), n.connectPhone(1, lossless)
 		sale, err := seller.NewSale(5)
 		n.Require(err)
-		void := seller.carry(staleCopy.signCode(sale.ID, newOutput(1, 5), sale.ID), StatusCancelled, settleTimeout)
-		renewed, err := staleCopy.AcceptReceiptCode(void.ReceiptCode)
-		if err != nil || void.Reason != ReasonCodeVoid || renewed.Status != StatusSent {
+		code := buyer.signCode(sale.ID, newOutput(1, 5), sale.ID)
+		buyer.executeLaterCodes(seller, 1)
+		void := seller.carry(code, StatusCancelled, time.Hour)
+		renewed, err := buyer.AcceptReceiptCode(void.ReceiptCode)
+		if err != nil || void.Reason != ReasonCodeVoid || renewed.Status.IsFinal() || renewed.Code == code {
 			n.t.Fatalf("the seller has %+v; the buyer has %+v and error %v", void, renewed, err)
 		}
 		_, err = seller.CarryForSale(sale, renewed.Code)
 		n.Require(err)
-		staleCopy.acceptReceipt(seller.carry(renewed.Code, StatusConfirmed, settleTimeout))
-		if payment, err := staleCopy.AcceptReceiptCode(void.ReceiptCode); err != nil || payment.Status != StatusConfirmed {
+		buyer.acceptReceipt(seller.carry(renewed.Code, StatusConfirmed, settleTimeout))
+		if payment, err := buyer.AcceptReceiptCode(void.ReceiptCode); err != nil || payment.Status != StatusConfirmed {
 			n.t.Errorf("the first receipt code now gives %+v and error %v, expected the confirmed payment", payment, err)
 		}
-		n.ExpectSpent(0, 105)
+		n.ExpectSpent(0, 5+ledger.WindowSize+4)
 	})
 }
 
@@ -176,7 +180,7 @@ func TestPayoutRowDoesNotPayASale(t *testing.T) {
 			n.t.Errorf("SignCode gave %v, expected ErrInvalidPayment", err)
 		}
 		contents := ledger.UnsignedTransaction{
-			Kind: ledger.KindPayout, Packed: true, Payout: ledger.PayoutID(order.PayoutID), Outputs: []ledger.Output{{Recipient: 1, Amount: 500}},
+			Kind: ledger.KindPayout, Payout: ledger.PayoutID(order.PayoutID), Outputs: []ledger.Output{{Recipient: 1, Amount: 500}},
 		}
 		signed, opening, err := contents.SignHedged(n.Chain.Genesis.ID(), payer.wallet.key, nil, []byte(strings.Repeat("\xab", saleIDSize)))
 		n.Require(err)
@@ -185,4 +189,16 @@ func TestPayoutRowDoesNotPayASale(t *testing.T) {
 			n.t.Errorf("CarryForSale gave %v, expected ErrWrongSale", err)
 		}
 	})
+}
+
+// executeLaterCodes signs and executes enough codes to close the numbers of the phone's first uncarriedCount ones. The
+// phone has a proof of only the first few.
+func (p *testPhone) executeLaterCodes(carrier *testPhone, uncarriedCount int) {
+	for number := range ledger.WindowSize + 4 {
+		if p.signCode(fmt.Sprint(number), newOutput(2, 1), ""); number == 9 {
+			p.n.execute(p.listSigned()[uncarriedCount:]...)
+			p.carryQuery(carrier, p.SignBalanceCode)
+		}
+	}
+	p.n.execute(p.listSigned()[uncarriedCount:]...)
 }

@@ -73,7 +73,7 @@ func (w *wallet) prepareAttempt(order Order, isRetry bool) (existing *orderbook.
 	isSame := existing != nil && hasSameRows(existing, added.Order)
 	switch {
 	case existing == nil:
-		if err = w.checkUsedKey(order); err == nil {
+		if err = cmp.Or(w.checkUsedKey(order), w.checkQueue(order)); err == nil {
 			err = w.prepareNewKey(added, order, isRetry)
 		}
 	case !isSame && !isRetry:
@@ -81,18 +81,20 @@ func (w *wallet) prepareAttempt(order Order, isRetry bool) (existing *orderbook.
 	case isSame && existing.HasPendingRow(), !isRetry && !(existing.IsFinal() && existing.HasForgottenRow()):
 		return existing, nil, nil
 	default:
-		err = w.prepareSuccessor(added, existing, isRetry)
+		err = cmp.Or(w.prepareSuccessor(added, existing, isRetry), w.checkQueue(order))
 	}
-	switch openCount := w.countOpenRows(); {
-	case err != nil:
-		return nil, nil, err
-	case w.book.IsForgotten(added.Order):
-		return nil, nil, ErrKeyMayBeForgotten
-	case openCount+len(order.Outputs) > w.config.MaxQueuedRows:
-		return nil, nil, fmt.Errorf("%w: %d rows are queued, the order has %d, and the limit is %d",
+	if err == nil && w.book.IsForgotten(added.Order) {
+		err = ErrKeyMayBeForgotten
+	}
+	return existing, added, err
+}
+
+func (w *wallet) checkQueue(order Order) error {
+	if openCount := w.countOpenRows(); openCount+len(order.Outputs) > w.config.MaxQueuedRows {
+		return fmt.Errorf("%w: %d rows are queued, the order has %d, and the limit is %d",
 			ErrQueueFull, openCount, len(order.Outputs), w.config.MaxQueuedRows)
 	}
-	return existing, added, nil
+	return nil
 }
 
 func (w *wallet) newOrder(order Order) *orderbook.Order {

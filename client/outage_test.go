@@ -84,10 +84,10 @@ func TestStoreWithCommitsOf160MillisecondsLosesNoSlot(t *testing.T) {
 		phone.start()
 		time.Sleep(2 * slotLength)
 		n.AdvanceToOffset(0)
-		// Three payments a second keep the store busy for half of the time. Those of one row would exceed a packet.
+		// Three payments a second keep the store busy for half of the time. A packet holds 31 of them.
 		const paymentCount = 300
 		for number := range paymentCount {
-			phone.pay(fmt.Sprint(number), newOutput(1, 1), newOutput(2, 1))
+			phone.pay(fmt.Sprint(number), newOutput(1, 1))
 			time.Sleep(173 * time.Millisecond)
 			if earlier := number - 48; earlier >= 0 && !phone.hasStatus(fmt.Sprint(earlier), StatusConfirmed) {
 				n.t.Fatalf("payment %d is not confirmed after 48 later ones; usage is %+v", earlier, phone.GetHealth().Usage)
@@ -139,15 +139,15 @@ func TestOutageThatTheWallClockHidesIsSpread(t *testing.T) {
 	}
 }
 
-// Any packet of an outage can be the first to arrive, and the query for HasRandomKey names the account.
+// Any packet of an outage can be the first to arrive, and a list's query names the account.
 func TestOrderCausesNoRequestDuringAnOutage(t *testing.T) {
-	for _, hasRandomKey := range []bool{false, true} {
-		t.Run(fmt.Sprint(hasRandomKey), func(t *testing.T) {
+	for _, needsProof := range []bool{false, true} {
+		t.Run(fmt.Sprint(needsProof), func(t *testing.T) {
 			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 				phone := n.connectPhone(0, lossless)
 				n.Update(func() { phone.socket.IsOffline = true })
 				time.Sleep(10 * time.Minute)
-				_, err := phone.Pay(Order{Key: "list", Outputs: buildList(2, 1), HasRandomKey: hasRandomKey})
+				_, err := phone.Pay(Order{Key: "list", Outputs: buildList(2, 1), IsRepeat: !needsProof})
 				n.Require(err)
 				for range 60 {
 					time.Sleep(slotLength)
@@ -155,8 +155,8 @@ func TestOrderCausesNoRequestDuringAnOutage(t *testing.T) {
 						n.t.Fatalf("the wallet has built %d requests, expected none", count)
 					}
 				}
-				if code, err := phone.SignHistoryCode(); err != nil || (code != "") != hasRandomKey {
-					n.t.Errorf("SignHistoryCode returned %q and %v, expected a code only for HasRandomKey", code, err)
+				if code, err := phone.SignHistoryCode(); err != nil || (code != "") != needsProof {
+					n.t.Errorf("SignHistoryCode returned %q and %v, expected a code only if the list needs a proof", code, err)
 				}
 				n.Update(func() { phone.socket.IsOffline = false })
 				phone.waitForStatus("list", StatusConfirmed, maxSpread)

@@ -27,20 +27,18 @@ func (m *walletModel) checkLiveness() {
 	}
 }
 
-// waitForFinalStatuses gives each open code, delayed payment and held row of device a user action, and closes device afterwards.
+// waitForFinalStatuses gives each open code and delayed payment of device a user action, and closes device afterwards.
 func (m *walletModel) waitForFinalStatuses(device *modelDevice) {
 	m.ensureOpen(device)
 	defer m.closeDevice(device)
 	for start := time.Now(); ; m.advanceTime(slotLength) {
 		var open []string
 		for index, payment := range device.ListPayments() {
-			if payment.Status.IsFinal() {
+			if payment.Status.IsFinal() || device.GetHealth().IsReplaced {
 				continue
 			}
 			open = append(open, fmt.Sprintf("device %d: %s is %s, cancel requested %v", device.id, payment.Key, payment.Status, payment.CancelRequested))
 			switch {
-			case hasHeldRow(payment):
-				_, _ = device.ResolveHeld(payment.Key, false)
 			case payment.LeavesAt.IsZero() && (payment.Code == "" && !payment.NeedsCode || payment.IsSentDirectly || payment.CancelRequested):
 			case index%2 == 0 || !payment.LeavesAt.IsZero():
 				m.runLocked(func() { m.logf("  device %d SendDirectly %s", device.id, payment.Key) })
@@ -61,7 +59,8 @@ func (m *walletModel) waitForFinalStatuses(device *modelDevice) {
 		if len(open) == 0 {
 			return
 		}
-		if time.Since(start) > livenessTimeout {
+		// A seller pages back through the entries after its code, about 13 in two packets.
+		if time.Since(start) > livenessTimeout+time.Duration(len(executed)/5)*slotLength {
 			m.runLocked(func() {
 				m.findings["liveness/"+strings.Trim(strings.Fields(open[0])[0], ":")] = strings.Join(open, "; ")
 			})
@@ -148,7 +147,6 @@ func (m *walletModel) checkSafety() {
 		description := fmt.Sprintf("device %d reported row %v as %s, and it executed as %v", final.device.id, final.id, final.row.Status, executions[final.id])
 		outcome, hasExecuted := outcomes[fmt.Sprint(final.row.TransactionID, " ", final.id)]
 		switch _, reason := convertOutcome(outcome); {
-		case final.row.Status == StatusDismissed:
 		case final.row.TransactionID == "" && !slices.ContainsFunc(executions[final.id], func(e rowExecution) bool { return e.explainsReason(final.device, final.row.Reason) }),
 			final.row.TransactionID != "" && (!hasExecuted || reason != final.row.Reason):
 			m.findings["false-outcome"] = description

@@ -19,8 +19,6 @@ type modelOrder struct {
 	Order
 	isCode bool
 	sale   Sale
-	// accountSeed is the account's when the order was first entered.
-	accountSeed [32]byte
 }
 
 type modelDevice struct {
@@ -145,6 +143,9 @@ func (m *walletModel) observePayment(device *modelDevice, payment Payment) {
 	for index, row := range payment.Rows {
 		id := rowID{payment.Key, index}
 		finalKey := fmt.Sprint(device.id, id)
+		if row.Reason == ReasonKeyMayBeForgotten { // It says nothing about the money, and Pay may enter the row again.
+			continue
+		}
 		if earlier, found := m.finals[finalKey]; found && earlier.row.Status != row.Status {
 			m.findings["final-status-changed"] = fmt.Sprintf("row %v changed from %s to %s", id, earlier.row.Status, row.Status)
 		} else if !found && row.Status.IsFinal() {
@@ -220,7 +221,7 @@ func selectRecent[T any](values []T, selector int) (value T, found bool) {
 
 // addOrder creates an order. Some rows are rejected, and some orders have the outputs of an earlier one.
 func (m *walletModel) addOrder(rowCount, selector int) *modelOrder {
-	order := &modelOrder{Order: Order{Key: fmt.Sprint("order-", len(m.orders))}, accountSeed: m.accountSeed}
+	order := &modelOrder{Order: Order{Key: fmt.Sprint("order-", len(m.orders)), IsRepeat: true}}
 	for index := range rowCount {
 		output := newOutput(uint32(10+index), uint64(1+len(m.orders)))
 		switch (selector + index) % 23 {
@@ -266,17 +267,6 @@ func (m *walletModel) selectOpenOrder(selector int, accept func(Payment) bool) (
 	}), selector)
 }
 
-func (m *walletModel) hasExecuted(order *modelOrder) (hasExecuted bool) {
-	executed := m.n.ListExecuted(0)
-	m.runLocked(func() {
-		hasExecuted = slices.ContainsFunc(executed, func(transaction ledger.ExecutedTransaction) bool {
-			signing := m.signings[transaction.ID.String()]
-			return signing != nil && slices.ContainsFunc(signing.rows, func(id rowID) bool { return id.key == order.Key })
-		})
-	})
-	return hasExecuted
-}
-
 // replaceKey retires every device and backup, and starts a device with a new account key.
 func (m *walletModel) replaceKey() {
 	for _, device := range m.devices {
@@ -290,10 +280,6 @@ func (m *walletModel) replaceKey() {
 	device.config.Credentials.Restored, device.config.Credentials.IsSeedGenerated = true, true
 	m.backups = []modelBackup{{credentials: device.config.Credentials}}
 	m.openDevice(device)
-}
-
-func hasHeldRow(payment Payment) bool {
-	return slices.ContainsFunc(payment.Rows, func(row Row) bool { return row.Status == StatusHeld })
 }
 
 func (m *walletModel) carryCode(code modelCode, selector int) {
@@ -382,13 +368,8 @@ func (m *walletModel) applyOperation(operation randomOperation) {
 				_, _ = m.seller.Carry(code)
 			}
 		}
-	case "resolve":
-		if order, found := m.selectOpenOrder(first, hasHeldRow); found {
-			// Nothing recognises the order of a replaced key, so that user asks the recipient.
-			payAgain := second%2 == 0 && (order.accountSeed == m.accountSeed || !m.hasExecuted(order))
-			payment, err := device.ResolveHeld(order.Key, payAgain)
-			m.recordResult(fmt.Sprint("ResolveHeld ", payAgain), order, payment, err)
-		}
+	case "take-over":
+		_ = device.TakeOver()
 	case "balance":
 		_ = device.RequestBalance()
 	case "close":
@@ -426,14 +407,18 @@ func (m *walletModel) applyOperation(operation randomOperation) {
 		m.replaceKey()
 	case "drop-records":
 		m.haltUntil = time.Time{}
-		for range 2 {
+		for range 2 * ledger.RememberedCount / ledger.WindowSize {
 			var account ledger.Account
 			m.advanceTime(slotLength)
 			m.n.Update(func() { account, _ = m.n.State.GetAccount(0) })
-			contents := ledger.UnsignedTransaction{Kind: ledger.KindCancel, Sequence: account.Sequences.End + ledger.OrderGeneration}
-			signed, err := contents.Sign(m.n.Chain.Genesis.ID(), ed25519.NewKeyFromSeed(m.accountSeed[:]))
-			m.n.Require(err)
-			m.n.execute(signed)
+			var cancels []ledger.Transaction
+			for offset := range uint64(ledger.WindowSize) {
+				contents := ledger.UnsignedTransaction{Kind: ledger.KindCancel, Sequence: account.Sequences.End + offset}
+				signed, err := contents.Sign(m.n.Chain.Genesis.ID(), ed25519.NewKeyFromSeed(m.accountSeed[:]))
+				m.n.Require(err)
+				cancels = append(cancels, signed)
+			}
+			m.n.execute(cancels...)
 		}
 	case "set-clock":
 		m.clockError.Store(int64([]time.Duration{0, 2 * time.Hour, -2 * time.Hour, -9000 * time.Hour}[first%4]))

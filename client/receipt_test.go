@@ -32,8 +32,8 @@ func TestReceiptPresentsNoRepeatOrPayoutRowAsAPayment(t *testing.T) {
 	runNetwork(t, 1, nil, func(n *testNetwork) {
 		n.Update(func() { n.IsHalted = true })
 		contents := ledger.UnsignedTransaction{
-			Kind: ledger.KindPayment, Packed: true, Outputs: []ledger.Output{{Recipient: 1, Amount: 5}},
-			Parts: []ledger.Part{{RowCount: 1}},
+			Kind: ledger.KindPayment, Outputs: []ledger.Output{{Recipient: 1, Amount: 5}},
+			Orders: []ledger.OrderPart{{ID: ledger.OrderID{1}, RowCount: 1}},
 		}
 		verifyNext := func(outcome ledger.Outcome) (Receipt, error) {
 			defer func() { contents.Sequence++ }()
@@ -50,7 +50,7 @@ func TestReceiptPresentsNoRepeatOrPayoutRowAsAPayment(t *testing.T) {
 		if err != nil || receipt.Rows[0].Status != StatusRejected || receipt.Rows[0].Reason != ReasonAlreadyPaid {
 			n.t.Errorf("a repeat has the receipt %+v and the error %v, expected a rejected row", receipt, err)
 		}
-		contents.Kind, contents.Payout = ledger.KindPayout, ledger.DerivePayoutID("march")
+		contents.Kind, contents.Payout, contents.Orders = ledger.KindPayout, ledger.DerivePayoutID("march"), nil
 		if receipt, err = verifyNext(ledger.OutcomeUnknownPayout); err != nil || !receipt.IsPayout {
 			n.t.Errorf("a payout's row has the receipt %+v and the error %v, expected IsPayout", receipt, err)
 		}
@@ -61,7 +61,7 @@ func TestReceiptThatHidesItsTransactionDoesNotPassForAnOrdinaryPayment(t *testin
 	runNetwork(t, 1, nil, func(n *testNetwork) {
 		n.Update(func() { n.IsHalted = true })
 		whole := n.buildReceipt(ledger.UnsignedTransaction{
-			Kind: ledger.KindPayout, Packed: true, Payout: ledger.DerivePayoutID("march"),
+			Kind: ledger.KindPayout, Payout: ledger.DerivePayoutID("march"),
 			Outputs: []ledger.Output{{Recipient: 1, Amount: 5}, {Recipient: 2, Amount: 5}},
 		}, ledger.OutcomeUnknownPayout)
 		restricted, err := ledger.DecodeReceipt(whole)

@@ -4,7 +4,6 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -54,54 +53,6 @@ func (n *testNetwork) dropPageAnswers() {
 	})
 }
 
-func TestOlderCopyRecognisesWhatALaterOnePaid(t *testing.T) {
-	for name, testCase := range map[string]struct{ paymentCount, rowCount int }{"single": {1, 1}, "singles": {4, 1}, "merged": {30, 1}, "lists": {2, 200}} {
-		t.Run(name, func(t *testing.T) {
-			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-				phone, lastKey := n.connectPhone(0, lossless), fmt.Sprint(testCase.paymentCount-1)
-				n.AdvanceToOffset(time.Second)
-				for number := range testCase.paymentCount {
-					phone.pay(fmt.Sprint(number), buildList(testCase.rowCount, 7)...)
-				}
-				backup := phone.copyStore()
-				phone.waitForStatus(lastKey, StatusConfirmed, recoveryTimeout)
-				phone.pay("later", newOutput(1, 1000))
-				phone.waitForStatus("later", StatusConfirmed, recoveryTimeout)
-
-				if payment, err := phone.restore(backup).Cancel("0"); err != nil || payment.Status.IsFinal() {
-					n.t.Fatalf("Cancel gave %s and error %v before the account was checked", payment.Status, err)
-				}
-				phone.waitForStatus("0", StatusConfirmed, recoveryTimeout)
-				phone.waitForStatus(lastKey, StatusConfirmed, recoveryTimeout)
-				// The copy has never seen this key.
-				phone.start().pay("later", newOutput(1, 1000))
-				phone.pay("new", newOutput(1, 1000))
-				phone.waitForStatus("later", StatusConfirmed, recoveryTimeout)
-				phone.waitForStatus("new", StatusConfirmed, recoveryTimeout)
-				n.ExpectSpent(0, uint64(2000+7*testCase.paymentCount*testCase.rowCount))
-			})
-		})
-	}
-}
-
-func TestReopenedWalletPaysOrCancelsDespiteAnotherPhonesSinglePayments(t *testing.T) {
-	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-		phone := n.newPhone(0, lossless)
-		phone.config.Offline = true
-		phone.start().pay("different", newOutput(1, 5))
-		phone.pay("equal", newOutput(1, 100))
-		phone.pay("cancelled", newOutput(1, 7))
-		n.connectPhone(0, lossless).payAndConfirm("other", newOutput(1, 100))
-		phone.config.Offline = false
-		_, err := phone.start().Cancel("cancelled")
-		n.Require(err)
-		phone.waitForStatus("different", StatusConfirmed, recoveryTimeout)
-		phone.waitForStatus("equal", StatusConfirmed, 0)
-		phone.waitForStatus("cancelled", StatusCancelled, 0)
-		n.ExpectSpent(0, 205)
-	})
-}
-
 func TestReopenedWalletSignsWithoutWaitingForAScanOfItsOwnTransactions(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone := n.openOfflinePhone(0)
@@ -115,90 +66,6 @@ func TestReopenedWalletSignsWithoutWaitingForAScanOfItsOwnTransactions(t *testin
 		phone.start().waitForStatus("queued", StatusConfirmed, 2*slotLength)
 		n.Require(phone.RequestBalance())
 		phone.waitForStatus("0", StatusRejected, recoveryTimeout)
-	})
-}
-
-func TestCodeOfAnOlderCopyDoesNotMaskWhatALaterOnePaid(t *testing.T) {
-	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-		phone := n.connectPhone(0, lossless)
-		n.AdvanceToOffset(time.Second)
-		phone.pay("list", buildList(80, 1000)...)
-		backup := phone.copyStore()
-		phone.waitForStatus("list", StatusConfirmed, settleTimeout)
-		phone.config.Offline = true
-		phone.restore(backup).signCode("code", newOutput(1, 5), "")
-		phone.config.Offline = false
-		phone.start().waitForStatus("list", StatusConfirmed, recoveryTimeout)
-		n.Require(phone.RequestBalance())
-		n.WaitUntil("the code is void", recoveryTimeout, func() bool {
-			code, _ := phone.GetPayment("code")
-			return code.NeedsCode && code.Code == ""
-		})
-		n.ExpectSpent(0, 80*1000)
-	})
-}
-
-// The first repeated order reproduces its transaction, and its confirmation shows the account's next sequence number.
-func TestOlderCopyThatRepeatsOrdersInTurnPaysNoneAgain(t *testing.T) {
-	for _, isReopened := range []bool{false, true} {
-		t.Run(fmt.Sprint("reopened=", isReopened), func(t *testing.T) {
-			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-				phone := n.connectPhone(0, lossless)
-				payInTurn := func(keys ...string) {
-					for _, key := range keys {
-						phone.pay(key, newOutput(1, 100))
-						if phone.waitForStatus(key, StatusConfirmed, recoveryTimeout); isReopened {
-							phone.start()
-						}
-					}
-				}
-				backup := phone.copyStore()
-				payInTurn("a", "b", "c")
-				phone.restore(backup)
-				payInTurn("a", "b", "c", "new")
-				n.ExpectSpent(0, 400)
-			})
-		})
-	}
-}
-
-func TestOlderCopyRecognisesASaleThatALaterOnePaid(t *testing.T) {
-	for _, isChecked := range []bool{false, true} {
-		t.Run(fmt.Sprint("checked=", isChecked), func(t *testing.T) {
-			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-				phone, seller, saleID := n.connectPhone(0, lossless), n.connectPhone(1, lossless), strings.Repeat("ab", saleIDSize)
-				backup := phone.copyStore()
-				phone.pay("first", newOutput(2, 100))
-				phone.waitForStatus("first", StatusConfirmed, settleTimeout)
-				seller.carry(phone.signCode("sale", newOutput(1, 5), saleID), StatusConfirmed, settleTimeout)
-
-				if phone.restore(backup); isChecked {
-					n.Require(phone.RequestBalance())
-					n.WaitUntil("both payments are known", recoveryTimeout, func() bool { return len(phone.ListOtherPayments()) == 2 })
-				}
-				if phone.signCode("sale", newOutput(1, 5), saleID) != "" {
-					_, err := phone.SendDirectly("sale")
-					n.Require(err)
-				}
-				phone.waitForStatus("sale", StatusConfirmed, recoveryTimeout)
-				n.ExpectSpent(0, 105)
-			})
-		})
-	}
-}
-
-func TestWalletRestoredFromItsPhraseShowsWhatTheLostPhonePaid(t *testing.T) {
-	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-		lost, restored := n.connectPhone(0, lossless), n.newPhone(0, lossless)
-		lost.pay("list", buildList(2, 1)...)
-		lost.pay("single", newOutput(1, 5))
-		expected, _ := lost.waitForStatus("single", StatusConfirmed, settleTimeout)
-		restored.config.Credentials.Restored, restored.config.Credentials.Enrolled = true, false
-		restored.start()
-		n.WaitUntil("the history is read", recoveryTimeout, func() bool { return len(restored.ListOtherPayments()) > 0 })
-		if others := restored.start().ListOtherPayments(); len(others) != 2 || *others[0].Row != expected.Rows[0] || others[1].Row != nil {
-			n.t.Errorf("other payments are %+v, expected %+v and a list", others, expected.Rows[0])
-		}
 	})
 }
 

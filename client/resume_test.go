@@ -129,7 +129,10 @@ func TestOldRejectionIsProvenInSessionsOfOnePacket(t *testing.T) {
 		for _, transaction := range phone.listSigned() {
 			n.execute(transaction)
 		}
-		n.executeCancels(0, 2, 20)
+		for number := range 20 {
+			phone.signCode(fmt.Sprint(number), newOutput(1, 1), "")
+			n.execute(phone.listSigned()[2+number])
+		}
 		phone.start().sendDirectly("rejected") // An earlier call would be followed by an outage.
 		phone.restartUntil("the rejection is proven", 10, func() bool { return phone.hasStatus("rejected", StatusRejected) })
 	})

@@ -45,3 +45,16 @@ func TestRelabelledCodePaysNoSecondSale(t *testing.T) {
 		})
 	}
 }
+
+func TestKeyOfAPaidSaleIsNotReportedAsPaidForAnother(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone := n.connectPhone(0, lossless)
+		phone.signCode("bread", newOutput(1, 5), strings.Repeat("aa", saleIDSize))
+		phone.sendDirectly("bread")
+		phone.waitForStatus("bread", StatusConfirmed, recoveryTimeout)
+		_, err := phone.SignCode(Order{Key: "bread", Outputs: []Output{newOutput(1, 5)}}, strings.Repeat("bb", saleIDSize))
+		if !errors.Is(err, ErrKeyReused) {
+			n.t.Errorf("SignCode gave %v, expected ErrKeyReused", err)
+		}
+	})
+}

@@ -35,7 +35,7 @@ func TestUplinkIsIdenticalForPayingAndIdlePhones(t *testing.T) {
 			n.Update(func() { n.IsHalted = slot >= 8 && slot < 16 })
 			paying.pay(fmt.Sprint(slot), buildList(1+slot*slot/2, 1)...)
 			n.Require(paying.RequestIncoming())
-			_, err := checking.Pay(Order{Key: fmt.Sprint(slot), Outputs: buildList(2, 1), HasRandomKey: true})
+			_, err := checking.Pay(Order{Key: fmt.Sprint(slot), Outputs: buildList(2*slot+2, 1)[2*slot:]})
 			n.Require(err)
 			time.Sleep(slotLength)
 		}

@@ -79,7 +79,9 @@ func TestExpiredCodeIsProvenVoid(t *testing.T) {
 		t.Run(fmt.Sprint("sequence ", sequence), func(t *testing.T) {
 			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 				n.executeCancels(0, 0, sequence)
-				buyer := n.connectPhone(0, lossless)
+				buyer := n.newPhone(0, lossless) // It takes the account's history without a takeover.
+				buyer.config.Credentials.Restored, buyer.config.Credentials.IsSeedGenerated = true, true
+				n.Require(buyer.start().ConfirmNewKeys())
 				n.Require(buyer.RequestBalance())
 				time.Sleep(20 * slotLength)
 				code := buyer.signLaterCode(0)
@@ -122,7 +124,7 @@ func TestListIsPaidHoweverSlowTheStoreIs(t *testing.T) {
 			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 				phone := n.newPhone(0, lossless)
 				phone.config.Store = &slowStore{commitTime: commitTime}
-				_, err := phone.start().Pay(Order{Key: "list", Outputs: buildList(2, 1), HasRandomKey: true})
+				_, err := phone.start().Pay(Order{Key: "list", Outputs: buildList(2, 1)})
 				n.Require(err)
 				phone.waitForStatus("list", StatusConfirmed, 6*slotLength+15*commitTime)
 				n.Require(phone.Close())

@@ -157,6 +157,18 @@ func RunLayers(t *testing.T, sizes [chain.LayerCount]int, adjust func(*chain.Par
 // RunSerially is RunLayers for a test that must not run in parallel with others.
 func RunSerially(t *testing.T, sizes [chain.LayerCount]int, adjust func(*chain.Parameters), test func(*testing.T, *Network)) {
 	t.Helper()
+	runInFormat(t, chain.GenesisFormat, sizes, adjust, test)
+}
+
+// RunInFormat4 is Run with one entry, on a chain that admits the transactions of earlier releases until UpgradeFormat.
+func RunInFormat4(t *testing.T, adjust func(*chain.Parameters), test func(*testing.T, *Network)) {
+	t.Helper()
+	t.Parallel()
+	runInFormat(t, chain.Format4, [chain.LayerCount]int{1, 1, 1}, adjust, test)
+}
+
+func runInFormat(t *testing.T, format chain.Format, sizes [chain.LayerCount]int, adjust func(*chain.Parameters), test func(*testing.T, *Network)) {
+	t.Helper()
 	GetIssuer()
 	synctest.Test(t, func(t *testing.T) {
 		parameters := chain.GetDefaultParameters("")
@@ -164,7 +176,7 @@ func RunSerially(t *testing.T, sizes [chain.LayerCount]int, adjust func(*chain.P
 		if adjust != nil {
 			adjust(&parameters)
 		}
-		n := newNetwork(t, sizes, parameters)
+		n := newNetwork(t, format, sizes, parameters)
 		defer n.stop()
 		test(t, n)
 	})
@@ -185,7 +197,7 @@ func DisableLoops(parameters *chain.Parameters) { parameters.PhoneLoopInterval =
 
 func formatValidatorAddress(id int) string { return fmt.Sprintf("10.0.0.%d:7400", id+1) }
 
-func newNetwork(t *testing.T, sizes [chain.LayerCount]int, parameters chain.Parameters) *Network {
+func newNetwork(t *testing.T, format chain.Format, sizes [chain.LayerCount]int, parameters chain.Parameters) *Network {
 	var layers []uint8
 	for index, size := range sizes {
 		layers = append(layers, slices.Repeat([]uint8{uint8(index + 1)}, size)...)
@@ -194,8 +206,8 @@ func newNetwork(t *testing.T, sizes [chain.LayerCount]int, parameters chain.Para
 		t: t, Chain: chaintest.NewNetwork(t, len(layers), parameters), sockets: make(map[netip.AddrPort]*Socket),
 	}
 	genesis := &chain.Genesis{
-		Format: chain.GenesisFormat, Time: n.Chain.Genesis.Time, Parameters: parameters, AccountRoot: GetAllocation().ComputeRoot(),
-		Roles: chain.Roles{TokenAuthority: chain.Key(Authority[32:]), Approvers: listApproverKeys()}, Members: slices.Clone(n.Chain.Genesis.Members),
+		Format: format, Time: n.Chain.Genesis.Time, Parameters: parameters, AccountRoot: GetAllocation().ComputeRoot(),
+		Roles: chain.Roles{TokenAuthority: chain.Key(Authority[32:]), Approvers: ListApproverKeys()}, Members: slices.Clone(n.Chain.Genesis.Members),
 	}
 	for id := range genesis.Members {
 		member := &genesis.Members[id]
@@ -408,12 +420,19 @@ func (n *Network) commitBlock() {
 
 	header := chain.Header{Height: execution.Height, AccountRoot: execution.AccountRoot}
 	header.Slot = genesis.GetSlot(time.Now()) + n.SlotError
-	next, applyErr := directory.Apply(n.Chain.Scheme, genesis, header.Height, 0, n.Actions)
+	var round uint32
+	if n.Actions.Change != nil && n.Actions.Change.Change.RestartHeight > 0 {
+		round = chain.RestartRound
+	}
+	next, applyErr := directory.Apply(n.Chain.Scheme, genesis, header.Height, round, n.Actions)
 	if err := errors.Join(err, applyErr); err != nil {
 		n.t.Error(err)
 		return
 	}
 	next.FillHeader(&header)
+	if round == chain.RestartRound {
+		n.State.SetParent(header, next.Roster)
+	}
 	n.Chain.Proof, n.Chain.Directory = n.Chain.Certify(n.t, header, directory.Roster.Occupied()), next
 	if n.Actions.Change != nil {
 		n.Chain.Transitions = append(n.Chain.Transitions, chain.Transition{Proof: n.Chain.Proof, Change: n.Actions.Change.Change})
@@ -422,6 +441,15 @@ func (n *Network) commitBlock() {
 	for id := range next.Live.All() {
 		n.publishState(id)
 	}
+}
+
+// UpgradeFormat restarts the chain in the current format, and returns once it has a block of that format.
+func (n *Network) UpgradeFormat() {
+	n.Update(func() {
+		change := chain.RosterChange{Epoch: n.Chain.Directory.Roster.Epoch, RestartHeight: uint64(len(n.Blocks) + 1), Format: chain.CurrentFormat}
+		n.Actions.Change = &chain.CertifiedChange{Change: change}
+	})
+	n.WaitUntil("a block has the current format", time.Minute, func() bool { return n.State.GetSummary().Format == chain.CurrentFormat })
 }
 
 // RollBackToGenesis discards every block, so that the next ones form a second chain.

@@ -211,11 +211,15 @@ func (b *Book) advanceBase(proof *Proof, result *Result) {
 	ownCount, _ := b.findSettled(proof.End.Count)
 	unexplainedCount := int(proof.End.Count-b.Base.Count) - ownCount
 	hasUnread := unexplainedCount > 0 && proof.Page.Start.Count > b.Base.Count
+	// A replaced wallet reads back to Base, which shows the outcomes of its own transactions and any fork.
+	if b.IsReplaced && hasUnread {
+		result.IsComplete = unexplainedCount > len(b.Transactions)+maxScanDistance
+		return
+	}
 	var void []*Transaction
 	for _, transaction := range b.Transactions {
 		mayBeClosed := transaction.mayBeClosed(proof.Window)
 		if transaction.isInPage(&proof.Page) || hasUnread && mayBeClosed {
-			result.IsComplete = b.IsReplaced && unexplainedCount > len(b.Transactions)+maxScanDistance
 			return
 		}
 		isClosed := proof.Window != nil && mayBeClosed || transaction.Sequence+ledger.WindowSize < sequenceEnd

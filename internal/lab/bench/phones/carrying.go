@@ -71,7 +71,9 @@ func (w *worker) handOverCode(payer *phone, index int) error {
 		signed, err = c.SignCode(w.outcomes.buildOrder(index), "")
 		return err
 	})
-	if err != nil {
+	if errors.Is(err, client.ErrNotSynchronized) { // The payer has no proof of its last 64 transactions.
+		return payer.offer(w.outcomes.buildOrder(index))
+	} else if err != nil {
 		return fmt.Errorf("phone %d refused to sign a code: %w", payer.config.Credentials.Account, err)
 	}
 	id := signed.Rows[0].TransactionID

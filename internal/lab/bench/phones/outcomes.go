@@ -40,7 +40,7 @@ func newOutcomeTable(payments []workload.Payment) *outcomeTable {
 }
 
 func (t *outcomeTable) buildOrder(firstIndex int) client.Order {
-	order := client.Order{Key: strconv.Itoa(firstIndex), IsKeyNew: true, Outputs: make([]client.Output, t.payments[firstIndex].RowCount)}
+	order := client.Order{Key: strconv.Itoa(firstIndex), IsKeyNew: true, IsRepeat: true, Outputs: make([]client.Output, t.payments[firstIndex].RowCount)}
 	for i := range order.Outputs {
 		order.Outputs[i] = client.Output{Recipient: client.AccountFromIndex(t.payments[firstIndex+i].Recipient), Amount: t.payments[firstIndex+i].Amount}
 	}
