@@ -82,3 +82,16 @@ digit is still a new payout.
 
 A payout file and two request files were also rewritten in 115 ways that people save files. No amount or account was misread. In a
 request file, a title was taken for the header, and a household above the first code got no "no request code"; both are fixed.
+
+## Format 5 has no salt
+
+A run now hedges its signatures. Of two transactions with one sequence number the ledger takes the greater, which the payout's ID and the rows decide.
+Two runs of one payer on 12,800 rows took these blocks, twice each on the test network, and paid each row once:
+
+| lists | with the salt | now |
+|---|---|---|
+| equal | 1 | 1 |
+| two halves | 2 | 2 |
+| equal rows in different orders | 1 | 3 |
+
+Sorting the rows would end the last difference, but pay a large file out of its order. That case needs two machines with differently sorted copies, so it was left.
