@@ -34,7 +34,7 @@ It is therefore never repeated without a click.
 | | | For a payout the approver first types the row count and the total, and sees neither before they match. |
 | | One approver | The ledger needs two keys. The console also refuses one user's second key. |
 | Names | A validator | Names and references are in no call. A test records a validator's traffic. |
-| | A thief of the disk or of a backup | Every page of the database is encrypted. Uploads stay in memory. Downloads have references, and no names. |
+| | A thief of the disk or of a backup | Every page of the database is encrypted. Uploads stay in memory. No download has households' names. |
 | | A curious colleague | One table gives each route its roles. Searches, household pages and downloads are logged before they are shown. |
 | | The network | TLS 1.3 is required beyond loopback, by the console and by the approver's computer. |
 | | Another site | `SameSite=Strict`, `http.CrossOriginProtection`, a content security policy without inline script, and `html/template`. |
@@ -88,6 +88,17 @@ the database, so a restart signs nobody out. Administrators never learn a passwo
 
 **Progress.** A page that reloads itself each second, instead of a script. It is separate from the household's page, so that reloads neither
 fill the log nor erase a half-typed form.
+
+**Settlement.** The ledger takes one account in each redemption, because its rule against repeats compares whole transactions. A new kind with
+many rows would have needed a new rule and a new format. Instead one proposal signs a transaction for each row, as a payout's does for each 4,096.
+Rows then fail alone, which is what an office wants when one shop has spent its money. The danger is not a double redemption, which costs the shop, but
+a double bank transfer. So the bank's file holds only proven redemptions, a shop's reference is accepted once, and an approved settlement cannot be withdrawn.
+References and bank accounts are not on the ledger, so no signature covers them; the approvers are shown those that changed.
+
+**API.** Idempotency keys would be one more table and one more thing for a caller to get wrong. Each call names its object instead: a payout by its name,
+and a row by its household. A submission is compared with the latest request, so a replay after a refusal by an approver does not ask again.
+
+**Audit reports** run on the auditor's computer, for the reason above, and because a report that the audited server makes proves nothing.
 
 **Imports.** A register file with one bad row is refused whole. `registrar enrol` answers line by line, but it keeps nothing; here a half-imported
 file would leave the registrar to work out which half. What only the ledger can refuse is listed afterwards.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/office/console"
 	"github.com/bilvana/mixledger/internal/office/console/approver"
+	"github.com/bilvana/mixledger/internal/office/console/auditor"
 	"github.com/bilvana/mixledger/internal/office/console/jobs"
 	"github.com/bilvana/mixledger/internal/office/console/records"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
@@ -91,8 +92,25 @@ func (c *officeInboxCommand) Run(ctx context.Context) error {
 			return errors.Join(fmt.Errorf("%s holds no PEM certificate", c.ConsoleCertificate), err)
 		}
 	}
-	config := approver.Config{Genesis: c.genesis, APIAddresses: c.API, Key: c.key, ConsoleURL: c.Console, Transport: transport}
-	return console.ServeInbox(ctx, config, func(url string) { fmt.Fprintln(standardOutput, "Your inbox is at", url) })
+	server, err := approver.NewServer(approver.Config{Genesis: c.genesis, APIAddresses: c.API, Key: c.key, ConsoleURL: c.Console, Transport: transport})
+	if err != nil {
+		return err
+	}
+	return server.Serve(ctx, func(url string) { fmt.Fprintln(standardOutput, "Your inbox is at", url) })
+}
+
+type officeReportsCommand struct {
+	Chain string `default:"chain.export" placeholder:"FILE" help:"Chain file to create or extend, as by export chain."`
+	roleFlags
+	consoleAPIFlag
+}
+
+func (c *officeReportsCommand) Run(ctx context.Context) error {
+	if err := c.loadRole(ctx); err != nil {
+		return err
+	}
+	server := auditor.NewServer(auditor.Config{Genesis: c.genesis, APIAddresses: c.API, Key: c.key, ChainPath: c.Chain})
+	return server.Serve(ctx, func(url string) { fmt.Fprintln(standardOutput, "Your reports are at", url) })
 }
 
 type officeBackupCommand struct {

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/skip2/go-qrcode"
 
@@ -22,8 +23,12 @@ import (
 	"github.com/bilvana/mixledger/internal/office/enrolment"
 )
 
-// householdCount is that of the register. One more household is enrolled at the desk.
-const householdCount = 60_000
+const (
+	// householdCount is that of the register. One more household is enrolled at the desk.
+	householdCount = 60_000
+	// shopCount of the opening accounts also act as shops.
+	shopCount = 500
+)
 
 var phoneCount = flag.Int("phones", 100, "households of the console's test that are enrolled by request code; the others have opening accounts")
 
@@ -45,12 +50,13 @@ func getLastWord(line string) string { return line[strings.LastIndex(line, " ")+
 func TestEndToEndOfficeWeekInABrowser(t *testing.T) {
 	parameters := getFastParameters()
 	parameters.MaxBlockBytes = 64 << 10 // A run then takes several blocks, between which the console is killed.
-	w := &consoleWeek{machine: startNetwork(t, 3, max(1, householdCount-*phoneCount), parameters), desk: startDesk(t)}
+	w := &consoleWeek{machine: startNetwork(t, 3, max(shopCount, householdCount-*phoneCount), parameters), desk: startDesk(t)}
 	w.addStaff()
 	w.enrolHouseholds(t)
 	w.payFirstWeek()
 	w.hearComplaint(t)
 	w.correctPayout()
+	w.settleShops(t)
 	w.reviewSecondWeek()
 	w.checkBalances(t)
 	for _, name := range slices.Sorted(maps.Keys(w.pageTimes)) {
@@ -148,6 +154,9 @@ func (w *consoleWeek) enrolHouseholds(t *testing.T) {
 	w.chooseFile("[name=file]", w.writeFile("register.csv", register.String()))
 	w.followElement("#import")
 	w.waitForPage("03-import-upload", "Enrolling")
+	for start, progress := time.Now(), ""; progress != "done"; t.Logf("%s after %v", progress, time.Since(start).Round(time.Second)) {
+		progress = w.waitForValue(fmt.Sprintf(`(text => text !== %q && text)(document.querySelector("#counts") ? "done" : document.querySelector("#progress")?.innerText)`, progress))
+	}
 	w.waitForPage("04-import", "Phones granted", "60 000", "Refused\n0")
 
 	picture, err := qrcode.Encode(w.createPhone("amal"), qrcode.Low, -4)
@@ -191,7 +200,7 @@ func (w *consoleWeek) payFirstWeek() {
 
 	w.openPage(w.url + "/payouts")
 	w.followElement("#new-payout")
-	w.waitForPage("10-upload", "What the budget says")
+	w.waitForPage("10-upload", "What you expect the file")
 	w.uploadPayout("400.00", "1500400.00", "name", "2027-w02")
 	w.waitForPage("11-review-upload", "Review of the file", "60 001", "1 500 400.00")
 	w.followElement("#submit")
@@ -244,6 +253,34 @@ func (w *consoleWeek) correctPayout() {
 	w.waitForPage("24-complete", "Paid\n1 500 040.00")
 }
 
+// downloadCSV returns the rows of a response to the page's own request.
+func (w *consoleWeek) downloadCSV(t *testing.T, method, path string) [][]string {
+	text, err := w.evaluate(fmt.Sprintf(`{ const request = new XMLHttpRequest(); request.open(%q, %q, false); request.send(); request.responseText }`, method, path))
+	requireNoError(t, err)
+	return parseReport(t, text)
+}
+
+// settleShops redeems 20.00 from each of the first accounts, and fails for one more.
+func (w *consoleWeek) settleShops(t *testing.T) {
+	file := bytes.NewBufferString("account,amount,reference,name,bank account\n")
+	for index := range shopCount {
+		fmt.Fprintf(file, "%s,20.00,INV-%d,Shop %[2]d,KE00%08[2]d\n", ledger.FormatAccount(uint32(index)), index)
+	}
+	fmt.Fprintf(file, "%s,90.00,INV-X,Kiosk,KE99\n", w.account)
+	statement := []string{fmt.Sprint(shopCount + 1), fmt.Sprint(20*shopCount+90, " ", w.cluster.Genesis.Currency.Code)}
+	w.openPage(w.url + "/settlements")
+	w.chooseFile("[name=file]", w.writeFile("shops.csv", file.String()))
+	w.submitForm("#upload", "name", "shops-w02", "rows", statement[0], "total", statement[1])
+	w.waitForPage("settlement-upload", "It needs two signatures", "10 090.00")
+	w.approveRequest("settlement", "10090.00", statement...)
+	w.reloadUntil("/settlements/1", "settlement", "Redeemed, for the bank to pay\n10 000.00", "insufficient funds")
+	if transfers := w.downloadCSV(t, "POST", "/settlements/1/bank?format=csv"); len(transfers) != shopCount {
+		t.Errorf("the bank's file has %d transfers, expected %d", len(transfers), shopCount)
+	}
+	w.followElement("#statements")
+	w.waitForPage("settlement-statements", "Statement for Shop 499", "KE0000000499")
+}
+
 func (w *consoleWeek) reviewSecondWeek() {
 	w.openPage(w.url + "/payouts/new")
 	w.uploadPayout("4000.00", "1504000.00", "name", "2027-w03")
@@ -265,25 +302,30 @@ func (w *consoleWeek) reviewSecondWeek() {
 
 // checkBalances compares the console's report with the auditor's verified copy of the chain.
 func (w *consoleWeek) checkBalances(t *testing.T) {
-	report, err := w.evaluate(`{ const request = new XMLHttpRequest(); request.open("GET", "/payouts/1/report?format=csv", false); request.send(); request.responseText }`)
-	requireNoError(t, err)
 	expected := make(map[string]string)
-	for index, row := range parseReport(t, report) {
-		if expected[row[1]] = row[2]; index < len(w.cluster.Network.GetAllocation()) {
+	for index, row := range w.downloadCSV(t, "GET", "/payouts/1/report?format=csv") {
+		if expected[row[1]] = row[2]; index < shopCount {
+			expected[row[1]] = "1005.00"
+		} else if index < len(w.cluster.Network.GetAllocation()) {
 			expected[row[1]] = "1025.00"
 		}
 		if row[4] != "paid" {
 			t.Fatalf("the report has the row %q", row)
 		}
 	}
-	w.runCommand("export chain chain.export --key @auditor")
+	_, line := w.startUntilLine("office reports --key @auditor", "Your reports")
+	w.openPage(getLastWord(line))
+	w.followElement("#export")
+	w.getText("#result")
+	w.followElement("#show")
+	w.waitForPage("audit-supply", "4000000.00\t10000.00")
 	matchCount := 0
-	for _, row := range parseReport(t, w.runCommand("export balances --chain chain.export")) {
+	for _, row := range w.downloadCSV(t, "GET", "?report=balances&format=csv") {
 		if row[1] == expected[row[0]] {
 			matchCount++
 		}
 	}
 	if matchCount != householdCount+1 {
-		t.Errorf("%d accounts were paid exactly once, expected %d", matchCount, householdCount+1)
+		t.Errorf("%d accounts have the balance of one payment and one settlement, expected %d", matchCount, householdCount+1)
 	}
 }

@@ -29,12 +29,12 @@ func TestEndToEndLocalNetworkPrintsWhatWorks(t *testing.T) {
 	}
 	for role, expected := range map[string]string{
 		"finance": "New payout", "registrar": "Households with an account: 3", "auditor": "Log", "administrator": "Add a user",
-		"approver-1": "Nothing waits", "approver-2": "Nothing waits",
+		"approver-1": "Nothing waits", "approver-2": "Nothing waits", "audit-reports": "Choose a report",
 	} {
 		jar, _ := cookiejar.New(nil)
 		client := http.Client{Jar: jar}
 		sendRequest := client.Get
-		if !strings.HasPrefix(role, "approver") {
+		if strings.Contains(addresses[role], "/sign-in") {
 			sendRequest = func(address string) (*http.Response, error) {
 				return client.PostForm(address, url.Values{"password": {"localnet"}})
 			}

@@ -16,6 +16,7 @@ import (
 	"github.com/bilvana/mixledger/internal/office"
 	"github.com/bilvana/mixledger/internal/office/console"
 	"github.com/bilvana/mixledger/internal/office/console/approver"
+	"github.com/bilvana/mixledger/internal/office/console/auditor"
 	"github.com/bilvana/mixledger/internal/office/console/jobs"
 	"github.com/bilvana/mixledger/internal/office/console/records"
 	"github.com/bilvana/mixledger/internal/storage/keyfile"
@@ -27,10 +28,10 @@ var (
 	approverNames = []string{"approver-1", "approver-2"}
 )
 
-// startConsole runs the office's console and both approvers' inboxes in group, and returns their addresses as text.
+// startConsole runs the office's console, both approvers' inboxes and the audit reports in group, and returns their addresses as text.
 func startConsole(ctx context.Context, group *errgroup.Group, cluster *devnet.Cluster, directory string) (string, error) {
 	keys := make(map[string]ed25519.PrivateKey)
-	for _, role := range append([]string{"payer", "registrar"}, approverNames...) {
+	for _, role := range append([]string{"payer", "registrar", "auditor"}, approverNames...) {
 		file, err := keyfile.Open(cluster.Network.GetRoleKeyPath(role))
 		if err == nil {
 			keys[role], err = file.Decrypt(Passphrase)
@@ -39,14 +40,14 @@ func startConsole(ctx context.Context, group *errgroup.Group, cluster *devnet.Cl
 			return "", err
 		}
 	}
-	directory = filepath.Join(directory, "office-records")
-	if err := createRecords(ctx, directory, keys, len(cluster.Network.GetAllocation())); err != nil {
+	recordsDirectory := filepath.Join(directory, "office-records")
+	if err := createRecords(ctx, recordsDirectory, keys, len(cluster.Network.GetAllocation())); err != nil {
 		return "", err
 	}
 	// startServer returns the URL that serve reports, or "" once ctx is done.
-	startServer := func(serve func(onReady func(string)) error) string {
+	startServer := func(serve func(context.Context, func(url string)) error) string {
 		urls := make(chan string, 1)
-		group.Go(func() error { return serve(func(url string) { urls <- url }) })
+		group.Go(func() error { return serve(ctx, func(url string) { urls <- url }) })
 		select {
 		case url := <-urls:
 			return url
@@ -55,13 +56,13 @@ func startConsole(ctx context.Context, group *errgroup.Group, cluster *devnet.Cl
 		}
 	}
 	addresses := listAPIAddresses(cluster)
-	consoleURL, err := url.Parse(startServer(func(onReady func(string)) error {
+	consoleURL, err := url.Parse(startServer(func(ctx context.Context, onReady func(string)) error {
 		return console.Serve(ctx, console.Options{
 			Config: jobs.Config{
 				Genesis: cluster.Genesis, APIAddresses: addresses, PayerKey: keys["payer"], RegistrarKey: keys["registrar"],
 				Period: office.Period{Issuer: cluster.Network.GetIssuer()},
 			},
-			Directory: directory, Passphrase: Passphrase, Address: netip.MustParseAddrPort(devnet.LoopbackHost + ":0"),
+			Directory: recordsDirectory, Passphrase: Passphrase, Address: netip.MustParseAddrPort(devnet.LoopbackHost + ":0"),
 			OnReady: func(url, _ string) { onReady(url) },
 		})
 	}))
@@ -74,9 +75,16 @@ func startConsole(ctx context.Context, group *errgroup.Group, cluster *devnet.Cl
 		printLine(&text, "  %-14s %s/sign-in?name=%s", name, consoleURL, name)
 	}
 	for _, name := range approverNames {
-		config := approver.Config{Genesis: cluster.Genesis, APIAddresses: addresses, Key: keys[name], ConsoleURL: consoleURL}
-		printLine(&text, "  %-14s %s", name, startServer(func(onReady func(string)) error { return console.ServeInbox(ctx, config, onReady) }))
+		inbox, err := approver.NewServer(approver.Config{Genesis: cluster.Genesis, APIAddresses: addresses, Key: keys[name], ConsoleURL: consoleURL})
+		if err != nil {
+			return "", err
+		}
+		printLine(&text, "  %-14s %s", name, startServer(inbox.Serve))
 	}
+	reports := auditor.NewServer(auditor.Config{
+		Genesis: cluster.Genesis, APIAddresses: addresses, Key: keys["auditor"], ChainPath: filepath.Join(directory, "chain.export"),
+	})
+	printLine(&text, "  %-14s %s", "audit-reports", startServer(reports.Serve))
 	return text.String(), ctx.Err()
 }
 

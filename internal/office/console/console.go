@@ -4,7 +4,8 @@
 //	web       the staff's pages, which read the records and add jobs
 //	jobs      the work on the ledger, through package office
 //	approver  the inbox that runs on each approver's own computer
-//	page      what web and approver share
+//	auditor   the reports that run on an auditor's own computer
+//	page      what the pages of all three share
 //
 // journal/office-console.md has the security model.
 package console
@@ -22,7 +23,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/office/console/approver"
 	"github.com/bilvana/mixledger/internal/office/console/jobs"
 	"github.com/bilvana/mixledger/internal/office/console/page"
 	"github.com/bilvana/mixledger/internal/office/console/records"
@@ -106,18 +106,4 @@ func inviteAdministrator(ctx context.Context, store *records.Store, name string)
 		return errors.Join(err, tx.LogEvent("", "invited the administrator", name))
 	})
 	return path, err
-}
-
-// ServeInbox runs an approver's inbox on a free loopback port until ctx is done. onReady receives its secret URL.
-func ServeInbox(ctx context.Context, config approver.Config, onReady func(url string)) error {
-	server, err := approver.NewServer(config)
-	if err != nil {
-		return err
-	}
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", "127.0.0.1:0")
-	if err != nil {
-		return err
-	}
-	onReady("http://" + listener.Addr().String() + server.Root + "/")
-	return page.Serve(ctx, listener, server)
 }

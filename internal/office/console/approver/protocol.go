@@ -55,6 +55,8 @@ type Task struct {
 	// replaces, the refund of a reversal, and the current key of an account.
 	Action       office.Action `json:"action,omitzero"`
 	IsCorrection bool          `json:"is_correction"`
+	// Warnings names the shops of a settlement whose bank accounts are new. Nobody signs those.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // IsCompletion reports whether signed is what an approver's computer makes of the Task.Action requested.

@@ -20,7 +20,9 @@ const (
 )
 
 // signableKinds excludes what the console has no reason to ask for, such as a change of the role keys.
-var signableKinds = []ledger.Kind{ledger.KindFundPayout, ledger.KindClosePayout, ledger.KindReversePayout, ledger.KindReplaceKey, ledger.KindIssue}
+var signableKinds = []ledger.Kind{
+	ledger.KindFundPayout, ledger.KindClosePayout, ledger.KindReversePayout, ledger.KindReplaceKey, ledger.KindIssue, ledger.KindRedeem,
+}
 
 // decodeTask returns the proposal of task, which has no approval and an incomplete action if this approver is the first.
 func (s *Server) decodeTask(task Task) (proposal *office.Proposal, err error) {
@@ -51,7 +53,7 @@ func (s *Server) reviewProposal(ctx context.Context, proposal *office.Proposal, 
 		return nil, nil, err
 	}
 	if len(proposal.Approvals) == 0 {
-		action, err := completeAction(ctx, session, proposal.Action, isCorrection)
+		action, err := completeAction(ctx, session, proposal.Action, isCorrection, now)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -65,7 +67,7 @@ func (s *Server) reviewProposal(ctx context.Context, proposal *office.Proposal, 
 }
 
 // completeAction returns the action for the Task.Action requested, of which it uses only what the console may choose.
-func completeAction(ctx context.Context, session *office.Office, requested office.Action, isCorrection bool) (office.Action, error) {
+func completeAction(ctx context.Context, session *office.Office, requested office.Action, isCorrection bool, now time.Time) (office.Action, error) {
 	action := office.Action{Kind: requested.Kind, PayoutName: requested.PayoutName}
 	switch {
 	case action.Kind == ledger.KindFundPayout:
@@ -85,8 +87,10 @@ func completeAction(ctx context.Context, session *office.Office, requested offic
 		return session.PrepareReversal(ctx, action.PayoutName, requested.Account, nil)
 	case action.Kind == ledger.KindReplaceKey && len(requested.Keys) == 1:
 		return session.PrepareKeyReplacement(ctx, requested.Account, requested.Keys[0])
-	case action.Kind == ledger.KindIssue && len(requested.Outputs) == 1:
-		return office.Action{Kind: action.Kind, Outputs: requested.Outputs}, nil
+	case action.Kind == ledger.KindIssue && len(requested.Outputs) == 1 || action.Kind == ledger.KindRedeem && len(requested.Outputs) > 0:
+		action = office.NewSupplyAction(session.Client.Genesis, action.Kind, requested.Outputs[0], now, false)
+		action.Outputs = requested.Outputs
+		return action, nil
 	}
 	return action, fmt.Errorf("the console's request for the action %q is malformed", action.Kind)
 }

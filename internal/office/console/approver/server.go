@@ -2,9 +2,6 @@
 //
 // The console is not trusted: this process derives what it shows from the fields that it signs, checks them against
 // the validators itself, and signs exactly the proposal that it has shown.
-//
-// The pages are for a browser on the same computer. Their path starts with a secret of this run, which excludes other
-// users of the computer and other sites.
 package approver
 
 import (
@@ -12,7 +9,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
-	"crypto/subtle"
 	"embed"
 	"encoding/json"
 	"errors"
@@ -27,6 +23,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/amount"
 	"github.com/bilvana/mixledger/internal/office"
 	"github.com/bilvana/mixledger/internal/office/api"
@@ -64,10 +61,8 @@ type review struct {
 // Server is the http.Handler of an approver's pages.
 type Server struct {
 	Config
-	// Root is the secret path under which the pages are served.
-	Root     string
+	page.Local
 	renderer page.Renderer
-	routes   http.Handler
 
 	mutex   sync.Mutex
 	reviews []review
@@ -79,9 +74,8 @@ func NewServer(config Config) (*Server, error) {
 	if scheme := config.ConsoleURL.Scheme; scheme != "https" && (scheme != "http" || !address.IsLoopback()) {
 		return nil, fmt.Errorf("the console's address is %q, expected https://HOST, or http:// with a loopback IP address", config.ConsoleURL)
 	}
-	server := &Server{Config: config, Root: "/" + rand.Text(), renderer: page.NewRenderer(templates, amount.GetCurrency(config.Genesis), nil)}
+	server := &Server{Config: config, renderer: page.NewRenderer(templates, amount.GetCurrency(config.Genesis), nil)}
 	routes := http.NewServeMux()
-	routes.Handle("GET /static/", page.Static)
 	for pattern, handle := range map[string]func(*http.Request) (string, page.Data, error){
 		"GET /{$}":                    server.showInbox,
 		"GET /requests/{id}":          server.showRequest,
@@ -101,17 +95,8 @@ func NewServer(config Config) (*Server, error) {
 			server.renderer.Render(writer, status, name, data)
 		})
 	}
-	server.routes = page.Protect(http.StripPrefix(server.Root, routes))
+	server.Local = page.NewLocal(routes)
 	return server, nil
-}
-
-func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	path, root := request.URL.Path, s.Root+"/"
-	if subtle.ConstantTimeCompare([]byte(path[:min(len(path), len(root))]), []byte(root)) != 1 {
-		http.Error(writer, "Open the address that mixledger office inbox has printed.", http.StatusForbidden)
-		return
-	}
-	s.routes.ServeHTTP(writer, request)
 }
 
 // callConsole posts body to path, or gets path into result if that is not nil.
@@ -146,19 +131,19 @@ func (s *Server) showInbox(request *http.Request) (string, page.Data, error) {
 	return "inbox", page.Data{"Title": "Approvals", "Inbox": inbox, "RefreshSeconds": 30}, err
 }
 
-// showRequest shows what the approver would sign. For a payout it first asks for the row count and the total.
+// showRequest shows what the approver would sign. For a payout or a settlement it first asks for the row count and the total.
 func (s *Server) showRequest(request *http.Request) (string, page.Data, error) {
 	var task Task
 	path := "/approvals/" + request.PathValue("id")
 	if err := s.callConsole(request.Context(), path, nil, &task); err != nil {
 		return "", nil, err
 	}
-	data := page.Data{"Title": task.Title, "Entry": task.Entry}
+	data := page.Data{"Title": task.Title, "Entry": task.Entry, "Warnings": task.Warnings}
 	proposal, err := s.decodeTask(task)
 	if err != nil {
 		return "request", data, err
 	}
-	if proposal.IsPayoutApproval() {
+	if proposal.IsPayoutApproval() || proposal.Kind == ledger.KindRedeem {
 		statement, err := payout.ParseStatement(amount.GetCurrency(s.Genesis), request.PostFormValue("rows"), request.PostFormValue("total"))
 		if err == nil {
 			err = proposal.CheckStatement(statement)

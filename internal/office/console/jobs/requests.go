@@ -60,6 +60,11 @@ func (a *attempt) submitRequest(ctx context.Context) error {
 		return err
 	}
 	request.State = records.RequestExecuted
+	if request.SettlementID != 0 { // Each row has its own outcome.
+		return a.store.Update(ctx, func(tx *records.Tx) error {
+			return errors.Join(tx.SetClaimOutcomes(request.SettlementID, proposal.Outputs, result.Outcomes), tx.UpdateRequest(request))
+		})
+	}
 	if remarks := errors.Join(append(result.Rejections, result.Warnings...)...); remarks != nil {
 		request.Message = remarks.Error()
 	}

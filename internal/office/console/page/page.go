@@ -1,4 +1,4 @@
-// Package page holds what the console's pages and an approver's pages share: the layout, the formatting of values, the
+// Package page holds what the pages of the console, an approver and an auditor share: the layout, the formatting of values, the
 // security headers and the HTTP server.
 package page
 

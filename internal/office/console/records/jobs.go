@@ -20,6 +20,9 @@ func FormatHouseholdSubject(id int64) Subject { return Subject(fmt.Sprint("/hous
 // FormatImportSubject returns the subject of the import with id.
 func FormatImportSubject(id int64) Subject { return Subject(fmt.Sprint("/imports/", id)) }
 
+// FormatSettlementSubject returns the subject of the settlement with id.
+func FormatSettlementSubject(id int64) Subject { return Subject(fmt.Sprint("/settlements/", id)) }
+
 // JobKind says what a job does on the ledger.
 type JobKind string
 

@@ -1,10 +1,14 @@
 package records
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
+	"unicode/utf8"
 
+	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/office/payout"
 )
 
@@ -69,11 +73,20 @@ func (p *Payout) listFields() []any {
 
 // FindOrAddPayout returns the payout that the ledger knows by name, and adds it if it is new.
 func (t *Tx) FindOrAddPayout(name string) (Payout, error) {
-	ledgerID := payout.DeriveID(name).Append(nil)
-	if err := t.execute(`INSERT OR IGNORE INTO payouts (name, ledger_id) VALUES (?, ?)`, name, ledgerID); err != nil {
+	if err := cmp.Or(payout.CheckName(name), payout.CheckNewName(name)); err != nil {
+		return Payout{}, err
+	} else if len(name) > ledger.MaxPayoutNameSize || !utf8.ValidString(name) {
+		return Payout{}, fmt.Errorf("the payout's name must be at most %d bytes of UTF-8", ledger.MaxPayoutNameSize)
+	}
+	if err := t.execute(`INSERT OR IGNORE INTO payouts (name, ledger_id) VALUES (?, ?)`, name, payout.DeriveID(name).Append(nil)); err != nil {
 		return Payout{}, err
 	}
-	return queryRow(t, (*Payout).listFields, selectPayout+`WHERE ledger_id = ?`, ledgerID)
+	return t.FindPayout(name)
+}
+
+// FindPayout returns the payout that the ledger knows by name.
+func (t *Tx) FindPayout(name string) (Payout, error) {
+	return queryRow(t, (*Payout).listFields, selectPayout+`WHERE ledger_id = ?`, payout.DeriveID(name).Append(nil))
 }
 
 // GetPayout returns the payout with id.

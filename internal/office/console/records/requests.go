@@ -37,9 +37,9 @@ type Request struct {
 	State         RequestState
 	// Message says why the request was declined or rejected, or what did not take effect.
 	Message string
-	// PayoutID and HouseholdID are 0 unless that is the subject.
-	PayoutID, HouseholdID         int64
-	FirstApprover, SecondApprover string
+	// PayoutID, HouseholdID and SettlementID are 0 unless that is the subject.
+	PayoutID, HouseholdID, SettlementID int64
+	FirstApprover, SecondApprover       string
 }
 
 // RequireState returns an error unless the request has one of states.
@@ -51,10 +51,11 @@ func (r Request) RequireState(states ...RequestState) error {
 }
 
 const selectRequest = `SELECT id, time, subject, title, author, state, message, coalesce(payout_id, 0), coalesce(household_id, 0),
-	first_approver, second_approver FROM requests `
+	coalesce(settlement_id, 0), first_approver, second_approver FROM requests `
 
 func (r *Request) listFields() []any {
-	return []any{&r.ID, &r.Time, &r.Subject, &r.Title, &r.Author, &r.State, &r.Message, &r.PayoutID, &r.HouseholdID, &r.FirstApprover, &r.SecondApprover}
+	return []any{&r.ID, &r.Time, &r.Subject, &r.Title, &r.Author, &r.State, &r.Message, &r.PayoutID, &r.HouseholdID, &r.SettlementID,
+		&r.FirstApprover, &r.SecondApprover}
 }
 
 // DocumentKind names one of the JSON values that belong to a request.
@@ -71,9 +72,9 @@ const (
 
 // AddRequest stores request with documents, and returns its ID.
 func (t *Tx) AddRequest(request Request, documents map[DocumentKind]any) (int64, error) {
-	id, err := queryValue[int64](t, `INSERT INTO requests (subject, title, author, state, payout_id, household_id)
-		VALUES (?, ?, ?, ?, nullif(?, 0), nullif(?, 0)) RETURNING id`,
-		request.Subject, request.Title, request.Author, request.State, request.PayoutID, request.HouseholdID)
+	id, err := queryValue[int64](t, `INSERT INTO requests (subject, title, author, state, payout_id, household_id, settlement_id)
+		VALUES (?, ?, ?, ?, nullif(?, 0), nullif(?, 0), nullif(?, 0)) RETURNING id`,
+		request.Subject, request.Title, request.Author, request.State, request.PayoutID, request.HouseholdID, request.SettlementID)
 	if errors.Is(err, sqlite3.CONSTRAINT_UNIQUE) {
 		return 0, errors.New("an earlier request is still open; withdraw it, or wait until it has executed")
 	}

@@ -17,7 +17,7 @@ CREATE TABLE users (
   attempted_at INTEGER NOT NULL DEFAULT 0
 ) STRICT;
 
--- Sessions and invitations, by the SHA-256 of their secret.
+-- Sessions, invitations and API keys, by the SHA-256 of their secret.
 CREATE TABLE tokens (
   hash BLOB PRIMARY KEY,
   purpose TEXT NOT NULL,
@@ -94,6 +94,36 @@ CREATE TABLE payout_rows (
   PRIMARY KEY (payout_id, account)
 ) STRICT, WITHOUT ROWID;
 
+-- The rows that the API has collected for a payout's first approval.
+CREATE TABLE staged_rows (
+  payout_id INTEGER NOT NULL REFERENCES payouts,
+  account INTEGER NOT NULL,
+  amount INTEGER NOT NULL,
+  reference TEXT NOT NULL,
+  PRIMARY KEY (payout_id, account)
+) STRICT, WITHOUT ROWID;
+
+CREATE TABLE settlements (
+  id INTEGER PRIMARY KEY,
+  name TEXT NOT NULL,
+  exported_by TEXT NOT NULL DEFAULT '',
+  exported_at INTEGER NOT NULL DEFAULT 0
+) STRICT;
+
+CREATE TABLE claims (
+  settlement_id INTEGER NOT NULL REFERENCES settlements,
+  account INTEGER NOT NULL,
+  amount INTEGER NOT NULL,
+  reference TEXT NOT NULL,
+  name TEXT NOT NULL,
+  bank_account TEXT NOT NULL,
+  warning TEXT NOT NULL,
+  is_redeemed INTEGER NOT NULL DEFAULT 0,
+  rejection TEXT NOT NULL DEFAULT '',
+  PRIMARY KEY (settlement_id, account)
+) STRICT, WITHOUT ROWID;
+CREATE INDEX claims_by_account ON claims (account);
+
 -- What two approvers are asked to sign. The large values are in request_documents, so that lists do not read them.
 CREATE TABLE requests (
   id INTEGER PRIMARY KEY,
@@ -105,6 +135,7 @@ CREATE TABLE requests (
   message TEXT NOT NULL DEFAULT '',
   payout_id INTEGER REFERENCES payouts,
   household_id INTEGER REFERENCES households,
+  settlement_id INTEGER REFERENCES settlements,
   first_approver TEXT NOT NULL DEFAULT '',
   second_approver TEXT NOT NULL DEFAULT ''
 ) STRICT;

@@ -40,6 +40,9 @@ var schema string
 // ErrNotFound reports that no record has the given ID.
 var ErrNotFound = sql.ErrNoRows
 
+// IsStorageError reports whether err comes from the database, and not from its input.
+func IsStorageError(err error) bool { return errors.As(err, new(sqlite3.ErrorCode)) }
+
 // Store is an open records directory. It is safe for concurrent use, also by several processes.
 type Store struct {
 	database  *sql.DB

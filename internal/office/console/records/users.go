@@ -36,10 +36,11 @@ const (
 	RoleRegistrar
 	RoleAmounts
 	RoleAuditor
+	RoleAPI
 )
 
 // RoleNames holds the name of the role 1 << index.
-var RoleNames = []string{"administrator", "finance", "registrar", "amounts", "auditor"}
+var RoleNames = []string{"administrator", "finance", "registrar", "amounts", "auditor", "api"}
 
 // ParseRoles returns the set of the known roles in names.
 func ParseRoles(names []string) (roles Roles) {
@@ -106,9 +107,12 @@ type Purpose string
 const (
 	PurposeSession    Purpose = "session"
 	PurposeInvitation Purpose = "invitation"
+	PurposeAPI        Purpose = "api"
 )
 
-var tokenLifetimes = map[Purpose]time.Duration{PurposeSession: 10 * time.Hour, PurposeInvitation: 72 * time.Hour}
+var tokenLifetimes = map[Purpose]time.Duration{
+	PurposeSession: 10 * time.Hour, PurposeInvitation: 72 * time.Hour, PurposeAPI: 366 * 24 * time.Hour,
+}
 
 func hashToken(token string) []byte {
 	hash := sha256.Sum256([]byte(token))
@@ -133,15 +137,15 @@ func (t *Tx) DeleteToken(token string) error {
 	return t.execute(`DELETE FROM tokens WHERE hash = ?`, hashToken(token))
 }
 
-// InviteUser removes the password, sessions and invitations of the user with userID, and returns a new invitation.
-func (t *Tx) InviteUser(userID int64) (string, error) {
+// ResetUser removes the password and all tokens of the user with userID, and returns a new token.
+func (t *Tx) ResetUser(purpose Purpose, userID int64) (string, error) {
 	if err := t.replacePassword(userID, nil); err != nil {
 		return "", err
 	}
-	return t.CreateToken(PurposeInvitation, userID)
+	return t.CreateToken(purpose, userID)
 }
 
-// SetPassword ends the sessions and invitations of the user with userID, and sets the password.
+// SetPassword removes all tokens of the user with userID, and sets the password.
 func (t *Tx) SetPassword(userID int64, password string) error {
 	if utf8.RuneCountInString(password) < minPasswordLength {
 		return fmt.Errorf("the password must have at least %d characters", minPasswordLength)

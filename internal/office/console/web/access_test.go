@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -45,7 +46,7 @@ func TestEveryRouteNeedsItsRole(t *testing.T) {
 				t.Errorf("%s without a session leads to %q", route.pattern, location)
 			}
 			for _, role := range records.RoleNames {
-				isAllowed := strings.Contains(listAllowedRoles(route.pattern), role)
+				isAllowed := slices.Contains(strings.Fields(listAllowedRoles(route.pattern)), role)
 				if status := s.sendRequest(role, method, path).Code; (status != http.StatusForbidden) != isAllowed || status >= 500 {
 					t.Errorf("%s gives the %s status %d", route.pattern, role, status)
 				}

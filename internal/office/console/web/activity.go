@@ -113,7 +113,8 @@ func (c *call) withdrawRequest() error {
 		}
 		job, err := tx.GetLatestJob(request.Subject)
 		withdrawable := []records.RequestState{records.RequestDraft, records.RequestWaiting}
-		if job.State != records.JobPending {
+		// The rows of an approved settlement may have executed, and the bank must pay those.
+		if job.State != records.JobPending && request.SettlementID == 0 {
 			withdrawable = append(withdrawable, records.RequestChecking, records.RequestApproved)
 		}
 		if err := errors.Join(err, request.RequireState(withdrawable...)); err != nil {

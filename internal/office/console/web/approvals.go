@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"reflect"
 
+	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/office"
 	"github.com/bilvana/mixledger/internal/office/console/approver"
 	"github.com/bilvana/mixledger/internal/office/console/records"
@@ -30,8 +31,7 @@ func (s *Server) addApprovalRoutes(routes *http.ServeMux) {
 			} else if result, err := handle(c); err != nil {
 				http.Error(writer, err.Error(), getStatusCode(err))
 			} else {
-				writer.Header().Set("Content-Type", "application/json")
-				_ = json.NewEncoder(writer).Encode(result) // The caller has gone.
+				writeJSON(writer, http.StatusOK, result)
 			}
 		})
 	}
@@ -79,6 +79,15 @@ func (c *call) getTask() (any, error) {
 		request, err := c.getWaitingRequest(tx)
 		if task.Entry = newEntry(request); err != nil {
 			return err
+		}
+		claims, err := tx.ListClaims(request.SettlementID)
+		if err != nil {
+			return err
+		}
+		for _, claim := range claims {
+			if claim.Warning != "" {
+				task.Warnings = append(task.Warnings, fmt.Sprintf("Account %s: %s", ledger.FormatAccount(claim.Recipient), claim.Warning))
+			}
 		}
 		if request.FirstApprover != "" {
 			return tx.ReadDocument(request.ID, records.DocumentProposal, (*json.RawMessage)(&task.Proposal))

@@ -1,14 +1,12 @@
 package web
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/ledger/amount"
 	"github.com/bilvana/mixledger/internal/office"
 	"github.com/bilvana/mixledger/internal/office/console/page"
 	"github.com/bilvana/mixledger/internal/office/console/records"
@@ -48,69 +46,47 @@ func (c *call) renderUpload(data page.Data) error {
 }
 
 func (c *call) uploadPayout() error {
-	fileName, contents, err := c.readUpload()
-	if err != nil {
-		return err
-	}
-	list, err := payout.ReadList(contents, payout.Options{
-		Currency: c.currency, IsForm: true, Worksheet: c.getField("worksheet"), Encoding: c.getField("encoding"), Ignored: c.request.PostForm["ignore"],
-		AccountColumn: c.getField("account_column"), AmountColumn: c.getField("amount_column"), ReferenceColumn: c.getField("reference_column"),
-		Separator: amount.ParseSeparator(c.getField("separator")),
-	})
-	if err != nil {
-		return c.renderUpload(page.Data{"Error": err})
-	}
-	statement, err := payout.ParseStatement(c.currency, c.getField("rows"), c.getField("total"))
-	if err = cmp.Or(list.Validate(), err); err == nil {
-		err = statement.Check(list.ListOutputs())
-	}
-	var id int64
+	list, _, err := c.readStatedList()
+	var request records.Request
 	if err == nil {
-		id, err = c.addDraft(c.getID(), c.getField("name"), fmt.Sprintf("%s: %v", fileName, list.Source), list)
+		err = c.update(func(tx *records.Tx) error {
+			record, err := selectPayout(tx, c.getID(), c.getField("name"))
+			if err == nil {
+				request, err = c.addDraft(tx, record, list.Source.String(), list)
+			}
+			return err
+		})
 	}
 	if err != nil {
 		return c.renderUpload(page.Data{"Error": err, "Ambiguities": list.Ambiguities})
 	}
-	return c.redirect(string(records.FormatPayoutSubject(id)))
+	return c.redirect(string(request.Subject))
 }
 
-// addDraft stores list as a correction of the payout with correctedID, or if that is 0 as a new payout with name. It
-// returns the payout's ID.
-func (c *call) addDraft(correctedID int64, name, source string, list *payout.List) (id int64, err error) {
-	var summary review
-	err = c.view(func(tx *records.Tx) (err error) {
-		summary, err = buildReview(tx, correctedID, source, list)
-		return err
+// addDraft stores list, which source describes, as the first approval of record or as its correction.
+func (c *call) addDraft(tx *records.Tx, record records.Payout, source string, list *payout.List) (records.Request, error) {
+	request := records.Request{Subject: records.FormatPayoutSubject(record.ID), Title: "Payout " + record.Name, State: records.RequestDraft, PayoutID: record.ID}
+	if record.CheckedAt != 0 {
+		request.Title = "Correction of " + record.Name
+	}
+	summary, reviewError := buildReview(tx, record, source, list)
+	account, accountError := getOfficeAccount(tx)
+	if err := errors.Join(reviewError, accountError); err != nil {
+		return request, err
+	}
+	err := c.addRequest(tx, request, map[records.DocumentKind]any{
+		records.DocumentAction: office.NewPayoutAction(record.Name, []uint32{account}, list), records.DocumentRows: list.Rows, records.DocumentReview: summary,
 	})
 	if err != nil {
-		return 0, err
+		return request, err
 	}
-	err = c.update(func(tx *records.Tx) error {
-		record, err := selectPayout(tx, correctedID, name)
-		account, accountError := getOfficeAccount(tx)
-		if err := errors.Join(err, accountError); err != nil {
-			return err
-		}
-		request := records.Request{Subject: records.FormatPayoutSubject(record.ID), Title: "Payout " + record.Name, State: records.RequestDraft, PayoutID: record.ID}
-		if id = record.ID; correctedID != 0 {
-			request.Title = "Correction of " + record.Name
-		}
-		return c.addRequest(tx, request, map[records.DocumentKind]any{
-			records.DocumentAction: office.NewPayoutAction(record.Name, []uint32{account}, list), records.DocumentRows: list.Rows, records.DocumentReview: summary,
-		})
-	})
-	return id, err
+	return getLatestRequest(tx, record.ID)
 }
 
 // selectPayout returns the payout with correctedID, or if that is 0 an unapproved one with name.
 func selectPayout(tx *records.Tx, correctedID int64, name string) (records.Payout, error) {
 	if correctedID != 0 {
 		return getOpenPayout(tx, correctedID)
-	}
-	if err := cmp.Or(payout.CheckName(name), payout.CheckNewName(name)); err != nil {
-		return records.Payout{}, err
-	} else if len(name) > ledger.MaxPayoutNameSize {
-		return records.Payout{}, fmt.Errorf("the payout's name has %d bytes, expected at most %d", len(name), ledger.MaxPayoutNameSize)
 	}
 	record, err := tx.FindOrAddPayout(name)
 	if err == nil && record.CheckedAt != 0 {
@@ -130,8 +106,8 @@ func listOutputs(tx *records.Tx, id int64) (outputs []ledger.Output, _ error) {
 	return outputs, err
 }
 
-// buildReview compares list with the register, and with the payout correctedID or else the latest approved one.
-func buildReview(tx *records.Tx, correctedID int64, source string, list *payout.List) (review, error) {
+// buildReview compares list with the register, and with the rows of record or else of the latest approved payout.
+func buildReview(tx *records.Tx, record records.Payout, source string, list *payout.List) (review, error) {
 	outputs := payout.SortOutputs(list.ListOutputs())
 	summary := review{
 		Source: source, Digest: payout.ComputeDigest(outputs), RowCount: len(outputs), Total: list.Total,
@@ -158,8 +134,8 @@ func buildReview(tx *records.Tx, correctedID int64, source string, list *payout.
 			summary.Doubts = append(summary.Doubts, fmt.Sprintf("Row %d: account %s %s.", row.Number, ledger.FormatAccount(row.Recipient), doubt))
 		}
 	}
-	index := slices.IndexFunc(payouts, func(record records.Payout) bool {
-		return record.ID == correctedID || correctedID == 0 && record.CheckedAt != 0
+	index := slices.IndexFunc(payouts, func(other records.Payout) bool {
+		return other.CheckedAt != 0 && (other.ID == record.ID || record.CheckedAt == 0)
 	})
 	if index < 0 {
 		return summary, nil
@@ -171,10 +147,11 @@ func buildReview(tx *records.Tx, correctedID int64, source string, list *payout.
 	return summary, err
 }
 
+// getLatestRequest returns a zero Request if the payout with payoutID has none.
 func getLatestRequest(tx *records.Tx, payoutID int64) (records.Request, error) {
 	requests, err := tx.ListRequests(records.FormatPayoutSubject(payoutID))
 	if len(requests) == 0 {
-		return records.Request{}, cmp.Or(err, records.ErrNotFound)
+		return records.Request{}, err
 	}
 	return requests[0], err
 }

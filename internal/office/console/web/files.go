@@ -1,13 +1,14 @@
 package web
 
 import (
-	"bytes"
+	"cmp"
 	"errors"
 	"io"
-	"mime"
 	"net/http"
 
-	"github.com/bilvana/mixledger/internal/office"
+	"github.com/bilvana/mixledger/internal/ledger/amount"
+	"github.com/bilvana/mixledger/internal/office/console/page"
+	"github.com/bilvana/mixledger/internal/office/payout"
 )
 
 // readUpload returns the name and the contents of the form's field "file". The name is empty if there is none.
@@ -23,18 +24,26 @@ func (c *call) readUpload() (name string, data []byte, _ error) {
 	return header.Filename, data, err
 }
 
-// sendTable responds with what write passes to a sheet.Writer, as XLSX unless the query has format=csv.
+func (c *call) getListOptions() payout.Options {
+	return payout.Options{
+		Currency: c.currency, IsForm: true, Worksheet: c.getField("worksheet"), Encoding: c.getField("encoding"), Ignored: c.request.PostForm["ignore"],
+		AccountColumn: c.getField("account_column"), AmountColumn: c.getField("amount_column"), ReferenceColumn: c.getField("reference_column"),
+		Separator: amount.ParseSeparator(c.getField("separator")),
+	}
+}
+
+// readStatedList returns the form's payout file, and an error unless that is valid and has the stated figures. The list is never nil.
+func (c *call) readStatedList() (list *payout.List, contents []byte, err error) {
+	if _, contents, err = c.readUpload(); err == nil {
+		list, err = payout.ReadList(contents, c.getListOptions())
+	}
+	if err != nil {
+		return new(payout.List), nil, err
+	}
+	statement, err := payout.ParseStatement(c.currency, c.getField("rows"), c.getField("total"))
+	return list, contents, cmp.Or(list.Validate(), err, statement.Check(list.ListOutputs()))
+}
+
 func (c *call) sendTable(name string, write func(io.Writer) error) error {
-	var body bytes.Buffer
-	output, extension := office.NewWorkbookOutput(&body), ".xlsx"
-	if c.getField("format") == "csv" {
-		output, extension = &body, ".csv"
-	}
-	if err := write(output); err != nil {
-		return err
-	}
-	c.writer.Header().Set("Content-Type", "application/octet-stream")
-	c.writer.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": name + extension}))
-	_, _ = body.WriteTo(c.writer) // The browser has gone.
-	return nil
+	return page.SendTable(c.writer, c.request, name, write)
 }

@@ -85,19 +85,23 @@ func getOpenPayout(tx *records.Tx, id int64) (records.Payout, error) {
 }
 
 func (c *call) runPayout() error {
-	return c.startJob(func(tx *records.Tx) (int64, error) {
-		record, err := getOpenPayout(tx, c.getID())
-		if err != nil {
-			return 0, err
-		}
-		if request, err := getLatestRequest(tx, record.ID); err != nil {
-			return 0, err
-		} else if request.State.IsOpen() {
-			return 0, fmt.Errorf("the request %q may change what is to be paid; wait until it has executed, or withdraw it", request.Title)
-		}
-		id, err := tx.AddJob(records.FormatPayoutSubject(record.ID), records.JobRunPayout, record.ID)
-		return id, errors.Join(err, c.logEvent(tx, "ran", "payout "+record.Name))
-	})
+	return c.startJob(func(tx *records.Tx) (int64, error) { return c.addRun(tx, c.getID()) })
+}
+
+// addRun returns the ID of a job that pays the payout with payoutID.
+func (c *call) addRun(tx *records.Tx, payoutID int64) (int64, error) {
+	record, err := getOpenPayout(tx, payoutID)
+	if err != nil {
+		return 0, err
+	} else if record.RequestState.IsOpen() {
+		return 0, errors.New("an open request may change what is to be paid; wait until it has executed, or withdraw it")
+	}
+	subject := records.FormatPayoutSubject(record.ID)
+	if job, err := tx.GetLatestJob(subject); err != nil || job.State == records.JobPending && job.Kind == records.JobRunPayout {
+		return job.ID, err
+	}
+	id, err := tx.AddJob(subject, records.JobRunPayout, record.ID)
+	return id, errors.Join(err, c.logEvent(tx, "ran", "payout "+record.Name))
 }
 
 func (c *call) checkPayout() error {

@@ -50,7 +50,7 @@ func TestBadUploadStoresNothing(t *testing.T) {
 		}
 		s.requireRefusal("row 3", "finance", "/payouts/new", upload("100008,10,A\n100106,20,B\n")...)
 		s.requireRefusal("the total differs", "finance", "/payouts/new", upload("100008,10,A\n100105,2000,B\n")...).requireAbsent("2010")
-		s.requireRefusal("Pay these rows nevertheless", "finance", "/payouts/new", upload("100008,10,H-1\n100105,20,H-1\n")...)
+		s.requireRefusal("Accept these rows nevertheless", "finance", "/payouts/new", upload("100008,10,H-1\n100105,20,H-1\n")...)
 		s.requirePage("finance", "/payouts", "No payout has been uploaded")
 		s.submitForm("finance", "/payouts/new", upload("100008,10,H-1\n100105,20,H-1\n", "ignore", "repeated-references")...)
 		s.requirePage("finance", "/payouts/1", "account 100008 belongs to household H-0, but the row names household H-1", "The office has only 0.00")

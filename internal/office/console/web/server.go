@@ -1,7 +1,8 @@
-// Package web serves the console: server-rendered pages for the staff, and the calls of approvers' computers.
+// Package web serves the console: server-rendered pages for the staff, the calls of approvers' computers, and the API
+// for a beneficiary system.
 //
 // No handler waits for the ledger. A page reads the records, and a post stores a job with its log entry in one
-// transaction. The table in listRoutes is the only place that gives access.
+// transaction. The table in listRoutes is the only place that gives access to a page.
 package web
 
 import (
@@ -78,6 +79,11 @@ func listRoutes() []route {
 		{"POST /payouts/{id}/check", finance | auditor, (*call).checkPayout},
 		{"POST /payouts/{id}/reverse", finance, (*call).requestReversal},
 		{"POST /payouts/{id}/close", finance, (*call).requestClosure},
+		{"GET /settlements", finance | auditor, (*call).showSettlements},
+		{"POST /settlements", finance, (*call).uploadSettlement},
+		{"GET /settlements/{id}", finance | auditor, showSettlement("settlement")},
+		{"GET /settlements/{id}/statements", finance | auditor, showSettlement("statements")},
+		{"POST /settlements/{id}/bank", finance, (*call).downloadBankFile},
 		{"GET /funds", finance | auditor, (*call).showFunds},
 		{"POST /funds/check", finance | auditor, (*call).checkFunds},
 		{"POST /funds/issue", finance, (*call).requestIssue},
@@ -105,6 +111,7 @@ func listRoutes() []route {
 		{"GET /users", administrator, (*call).showUsers},
 		{"POST /users", administrator, (*call).saveUser},
 		{"POST /users/invite", administrator, (*call).inviteUser},
+		{"POST /users/key", administrator, (*call).createAPIKey},
 		{"GET /log", auditor, (*call).showLog},
 	}
 }
@@ -124,6 +131,7 @@ func NewServer(store *records.Store, runner *jobs.Runner) *Server {
 		})
 	}
 	server.addApprovalRoutes(routes)
+	server.addAPIRoutes(routes)
 	server.Handler = page.Protect(routes)
 	return server
 }
@@ -162,7 +170,7 @@ func (s *Server) handleRoute(route route, c *call) {
 		err = route.handle(c)
 	}
 	if err != nil {
-		_ = c.render("error", page.Data{"Title": "Nothing was changed", "Error": err, "Back": c.request.Referer()})
+		_ = c.render("error", page.Data{"Title": "That did not work", "Error": err, "Back": c.request.Referer()})
 	}
 }
 
@@ -174,6 +182,8 @@ func getStatusCode(err error) int {
 		return http.StatusForbidden
 	case errors.Is(err, records.ErrNotFound):
 		return http.StatusNotFound
+	case records.IsStorageError(err):
+		return http.StatusInternalServerError
 	}
 	return http.StatusUnprocessableEntity
 }

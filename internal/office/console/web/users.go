@@ -118,6 +118,9 @@ func (c *call) showUsers() error {
 
 func (c *call) saveUser() error {
 	user := records.User{Name: c.getField("name"), Roles: records.ParseRoles(c.request.PostForm["role"])}
+	if user.Roles&records.RoleAPI != 0 && user.Roles != records.RoleAPI {
+		return errors.New("the role api is for a program, and goes with no other role")
+	}
 	if text := c.getField("key"); text != "" {
 		var key chain.Key
 		if err := key.UnmarshalText([]byte(text)); err != nil {
@@ -143,16 +146,28 @@ func (c *call) saveUser() error {
 	return c.redirect("/users")
 }
 
-func (c *call) inviteUser() error {
-	var user records.User
-	var token string
-	err := c.update(func(tx *records.Tx) (err error) {
+// resetUser logs action, and returns the only token that the form's user has from now on.
+func (c *call) resetUser(purpose records.Purpose, action string) (user records.User, token string, err error) {
+	err = c.update(func(tx *records.Tx) (err error) {
 		if user, err = tx.GetUser(c.getField("name")); err != nil {
 			return err
 		}
-		token, err = tx.InviteUser(user.ID)
-		return errors.Join(err, c.logEvent(tx, "reset the password of", user.Name))
+		token, err = tx.ResetUser(purpose, user.ID)
+		return errors.Join(err, c.logEvent(tx, action, user.Name))
 	})
+	return user, token, err
+}
+
+func (c *call) createAPIKey() error {
+	user, token, err := c.resetUser(records.PurposeAPI, "replaced the API key of")
+	if err != nil {
+		return err
+	}
+	return c.render("secret", page.Data{"Title": "API key for " + user.Name, "Key": token})
+}
+
+func (c *call) inviteUser() error {
+	user, token, err := c.resetUser(records.PurposeInvitation, "reset the password of")
 	if err != nil {
 		return err
 	}
@@ -160,7 +175,7 @@ func (c *call) inviteUser() error {
 	if c.request.TLS == nil {
 		scheme = "http://"
 	}
-	return c.render("invitation", page.Data{"Title": "Link for " + user.Name, "Link": scheme + c.request.Host + FormatInvitationPath(token)})
+	return c.render("secret", page.Data{"Title": "Link for " + user.Name, "Link": scheme + c.request.Host + FormatInvitationPath(token)})
 }
 
 func (c *call) showLog() error {

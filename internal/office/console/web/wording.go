@@ -22,6 +22,7 @@ func describeStatus(status payout.Status) badge {
 
 func describeState(state records.RequestState) badge {
 	return map[records.RequestState]badge{
+		"":                       {Label: "Being filled in", Tone: "waiting"},
 		records.RequestDraft:     {Label: "Draft", Tone: "waiting"},
 		records.RequestChecking:  {Label: "Being checked", Tone: "waiting"},
 		records.RequestWaiting:   {Label: "Waits for approval", Tone: "warning"},

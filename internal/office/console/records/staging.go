@@ -1,0 +1,42 @@
+package records
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/bilvana/mixledger/internal/office/payout"
+)
+
+// StatusNotApproved is the status of a staged row.
+const StatusNotApproved payout.Status = "not approved"
+
+// StageRow gives the household with reference amount in the payout with payoutID, or no row if amount is 0. It reports
+// whether that is a change.
+func (t *Tx) StageRow(payoutID int64, reference string, amount uint64) (isChanged bool, _ error) {
+	household, err := queryRow(t, (*Household).listFields, selectHousehold+`WHERE normalized_reference = ? AND account IS NOT NULL`, payout.NormalizeReference(reference))
+	if errors.Is(err, ErrNotFound) {
+		return false, fmt.Errorf("household %q is not enrolled", reference)
+	} else if err != nil {
+		return false, err
+	}
+	statement, arguments := `DELETE FROM staged_rows WHERE payout_id = ? AND account = ?`, []any{payoutID, household.Account}
+	if amount != 0 {
+		statement = `INSERT INTO staged_rows VALUES (?, ?, ?, ?) ON CONFLICT DO UPDATE SET amount = excluded.amount WHERE amount != excluded.amount`
+		arguments = append(arguments, amount, household.Reference)
+	}
+	result, err := t.tx.Exec(statement, arguments...)
+	if err != nil {
+		return false, err
+	}
+	rowCount, err := result.RowsAffected()
+	return rowCount > 0, err
+}
+
+// ListRowsFrom returns the first count rows of record from firstAccount on: the staged ones until record is approved.
+func (t *Tx) ListRowsFrom(record Payout, firstAccount uint32, count int) ([]Row, error) {
+	query := selectRow
+	if record.CheckedAt == 0 {
+		query = `SELECT account, amount, 0, reference, '` + string(StatusNotApproved) + `', '' FROM staged_rows `
+	}
+	return queryRows(t, (*Row).listFields, query+`WHERE payout_id = ? AND account >= ? ORDER BY account LIMIT ?`, record.ID, firstAccount, count)
+}

@@ -1,0 +1,45 @@
+package web
+
+import (
+	"net/http"
+	"testing"
+	"testing/synctest"
+)
+
+func buildSettlement(rows, rowCount, total string) []string {
+	return []string{"name", "shops", "file", "account,amount,reference,name,bank account\n" + rows, "rows", rowCount, "total", total + " XTS"}
+}
+
+func TestBankPaysOnlyWhatWasRedeemedAndOnlyOnce(t *testing.T) {
+	runSite(t, 3, func(_ *testing.T, s *site) {
+		first := buildSettlement("100202,30,INV-3,Market,00333\n100008,10,INV-1,Bakery,00111\n100105,20000,INV-2,Grocer,00222\n", "3", "20040")
+		s.requireRefusal("row 2: the bank account is empty", "finance", "/settlements", buildSettlement("100008,10,INV-1,Bakery,\n", "1", "10")...)
+		s.submitForm("finance", "/settlements", first...)
+		s.requireRefusal("reference INV-1 already", "finance", "/settlements", first...)
+		s.requireRefusal("nothing to pay", "finance", "/settlements/1/bank")
+		s.reviewRequest(0, "rows", "3", "total", "240 XTS").require(http.StatusUnprocessableEntity, "total differs")
+		for index := range s.inboxes {
+			s.signReview(index, s.reviewRequest(index, first[4:]...).require(http.StatusOK, "Total 20040.00 XTS", "Account 100202, 30.00 XTS"))
+		}
+		synctest.Wait()
+		s.stopRunner()
+		s.network.AdvanceBlocks(1)
+		s.requireRefusal("nothing was changed", "finance", "/requests/1/withdraw")
+		s.startConsole()
+		s.waitForJobs()
+		s.requirePaid(-10, 0, -30)
+		s.sendRequest("finance", http.MethodPost, "/settlements/1/bank", "format", "csv").
+			require(http.StatusOK, "Bakery,00111,10.00,XTS,INV-1,100008 Market,00333,30.00,XTS,INV-3,100202").requireAbsent("Grocer")
+		s.requirePage("auditor", "/settlements/1", "finance downloaded the bank's file", "Rejected insufficient funds")
+		s.requirePage("finance", "/settlements/1/statements", "Statement for Bakery", "to be paid to the bank account 00111", "Neither removed")
+
+		// Only the rejected row may come again under its reference. Under a new one, the ledger rejects an equal row.
+		s.requireRefusal("row 3: the settlement", "finance", "/settlements", first...).requireAbsent("INV-2")
+		second := buildSettlement("100008,10,INV-4,Bakery,00999\n100105,20,INV-2,Grocer,00222\n", "2", "30")
+		s.submitForm("finance", "/settlements", second...)
+		s.reviewRequest(0, second[4:]...).require(http.StatusOK, "Account 100008: the bank account changes from 00111 to 00999")
+		s.approveRequest(second[4:]...)
+		s.requirePaid(-10, -20, -30)
+		s.sendRequest("finance", http.MethodPost, "/settlements/2/bank", "format", "csv").require(http.StatusOK, "Grocer").requireAbsent("Bakery")
+	})
+}
