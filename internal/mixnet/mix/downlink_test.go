@@ -1,6 +1,7 @@
 package mix
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,16 +11,25 @@ import (
 
 func TestOnlyAnEarlyFirstBlockAfterAHaltIsAnnounced(t *testing.T) {
 	for name, testCase := range map[string]struct {
-		slot          uint64
+		// Each of slots has a block, and all are saved at offset into the last one.
+		slots         []uint64
 		offset        time.Duration
 		expectedCount int
-	}{"halt": {5, 3 * time.Second, 1}, "late block": {5, 7 * time.Second, 0}, "no halt": {4, 3 * time.Second, 0}} {
+	}{
+		"halt": {[]uint64{5}, 3 * time.Second, 1}, "late block": {[]uint64{5}, 7 * time.Second, 0},
+		"no halt": {[]uint64{4}, 3 * time.Second, 0}, "two blocks at once": {[]uint64{5, 6}, 3 * time.Second, 1},
+	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				network := startNetwork(t, 3, chain.ScheduleSlotted, nil)
 				phone, announcedCount := network.connectPhone(entryID), 0
-				for _, slot := range []uint64{1, testCase.slot} {
-					network.advanceTo(time.Duration(slot)*network.Genesis.Parameters.BlockInterval + testCase.offset)
+				lastSlot := slices.Max(testCase.slots)
+				for index, slot := range append([]uint64{1}, testCase.slots...) {
+					savedSlot := lastSlot
+					if index == 0 {
+						savedSlot = slot
+					}
+					network.advanceTo(time.Duration(savedSlot)*network.Genesis.Parameters.BlockInterval + testCase.offset)
 					network.Commit(t, chain.Actions{})
 					state := network.buildChainState(entryID)
 					state.Proof.Header.Slot = slot
@@ -27,7 +37,7 @@ func TestOnlyAnEarlyFirstBlockAfterAHaltIsAnnounced(t *testing.T) {
 				}
 				time.Sleep(time.Second)
 				for _, frame := range phone.takeFrames() {
-					if frame.Reply == nil && frame.Proof != nil && frame.Proof.Header.Slot == testCase.slot {
+					if frame.Reply == nil && frame.Proof != nil && frame.Proof.Header.Slot == lastSlot {
 						announcedCount++
 					}
 				}
