@@ -1,0 +1,61 @@
+# A halt of the chain is no outage of the phone
+
+## Problem
+
+A wallet spreads the payments of an outage over as much online time, so that the ledger does not show its reconnection. It took a blackout of the validators for its own outage.
+With 12 validators down for 180 s, the backlog took 119 s at the median and 219 s at the 99th percentile from the return of power. Nothing is hidden by that, since all phones return together.
+
+A payment that was made after the link had returned waited too. The wallet needed an acknowledged onion to notice, and then delayed everything that was queued.
+
+## Rule
+
+The phone's own outage is one slot for each block that it missed, plus the time between the latest header's slot and the reconnection. Heights and slots are certified.
+
+| option | result |
+|---|---|
+| Count only the missed blocks | An entry shows an old header, and the outage is zero. |
+| Subtract the slots without a block between two headers | A halt that the phone saw online would cancel a later outage. |
+| Take the outage's start from the entry's clock | The entry sets it back to such a halt. So the start is at least a certified slot plus the monotonic time since. |
+| Draw the delay at the reconnection, and shorten it later | It needs the draws of several outages, and shows a false time meanwhile. |
+| **Let the outage last until a recent header arrives** | Built. Entries admit phones before the chain resumes, and only the next block proves the halt. An entry that imitates a halt only keeps the payment back. |
+
+The predicate "the latest header is old" also replaced the wallet's halt detector, which counted packets and cost every reconnection a slot.
+
+## Payments after the link's return
+
+An order is not delayed if entries have answered ever since it was made. A new session counts as a working link once its ping is acknowledged, because a handshake is larger than an onion.
+That counts once per acknowledged onion, so a firewall that passes only handshakes and pings gains no online time.
+
+200 simulated 3G phones were offline for 180 s, and each paid once in the next 20 s. Three runs of each version:
+
+| | median | 90th percentile | delayed |
+|---|---|---|---|
+| 406d9f0 | 89 to 98 s | 177 to 181 s | 177 to 181 |
+| Now | 10.2 to 10.4 s | 14.6 s | 15 to 18 |
+
+The remaining ones were made before the first answered [poll](phone-byte-budget.md), when the phone cannot know that the link works. Asking the network at a payment would show the payment.
+Counting from the last unanswered poll would release payments of the outage itself, which the existing tests forbid.
+
+## The backlog after a halt
+
+Phones send no transactions from the fourth slot of a halt. The first header came with a reply, on which the next packet must not depend, so the backlog reached the third block.
+
+| option | result |
+|---|---|
+| Keep sending in a halt | Not built. The pinned exit would see the account in every slot for hours, and could match that with a phone's online times. |
+| Use the header at once | Not built. A block late in its slot reaches only fast phones in time, and the ledger would show whose accounts those are. |
+| **The entry sends the first header in a frame of its own, if the block is early in its slot** | Built. It costs one frame per halt. A first block after 6.5 s still costs the slot. |
+
+Overdue payments by block after the 120 s halt of `halt-backlog.toml`, with its load shortened to 240 s. Its blocks hold 262 kB.
+
+| | first | second | third | fourth | fifth |
+|---|---|---|---|---|---|
+| 406d9f0 | 4,283 | 1,695 | 10,227 | 3,230 | 40 |
+| Now | 4,283 | 9,817 | 5,360 | 16 | 0 |
+
+**Wrong first.** The entry compared each block's slot with its predecessor's. After a blackout the first block often has the previous slot and the second follows within a second, so neither was announced,
+and three quarters of the backlog lost a slot. It now compares with the last header that it sent to its phones.
+
+## What remains
+
+A wallet that is opened during a halt, and connects only after the first block, has no header from before the halt. It counts the time since `Open` as its own outage.
