@@ -65,3 +65,45 @@ the transaction's first byte would have kept some proposals of 0.3.0 alive, but 
 | `TestLimitKeyReplacedInFormat1GetsAnAccountAgain` | The state of 0.1.0 kept no retired keys, and every validator that answers must lie (bug-format-1-evidence.md) |
 | `TestLimitBriefJumpForwardVoidsAProposal` | It needs wrong clocks on most of the stake, and costs two signatures (bug-expired-proposal.md) |
 | `TestPayableRowNamesItsBlockAndTime` | A machine with a slow clock and one lying validator has nothing to compare with. The report is true of the block that it names |
+
+## Earlier reproductions
+
+Fifteen scripts that had found faults in the office ran against this design on real processes. A wrapper added the statement of a budget that equals the file.
+
+| case | result |
+|---|---|
+| unquoted-decimal-comma | Passes: the file is refused. Among rows with a count, the stated total refuses it |
+| title-currency-ignored | Replaced by the stated total. Its six titles are shown, and both the budget's foreign total and its converted one are refused |
+| correction-removes-paid-row, offline-correction-false-difference, second-approver-other-source | Pass |
+| equal-issues-after-halt, stale-report-on-slow-link, submit-own-revocation | Pass |
+| export-after-cache-deletion, report-replaces-payout-file | Pass |
+| enrol-one-bad-line, enrol-replaces-cell-values, enrol-garbles-names, enrol-repeat-refused, renew-shifts-grant-lines | Pass |
+
+A script with one household on two phones passes too: `enrol` and `check` each name both rows.
+
+Three small samples (two CSV, one XLSX) were written again in 158 ways, as spreadsheets and people save them. None was misread: 125 gave the sample's
+digest, and 33 were refused. Two of those have their amounts in scientific notation, which is refused on purpose; the others have a damaged cell, a `$`
+on a network without it, or no rows.
+
+## Time
+
+`payout check` of a file with a name, an account, an amount and a reference, on a shared and busy EPYC VM; wall seconds of three alternating runs.
+
+| file | 406d9f0 | now |
+|---|---|---|
+| 60,000 rows, CSV | 0.38 to 0.44 | 0.28 |
+| 60,000 rows, XLSX | 0.63 to 0.71 | 0.49 to 0.51 |
+| 1,000,000 rows, CSV | 5.8 to 6.5 | 4.3 to 5.3 |
+| 1,500,000 rows, CSV | refused | 8.4 to 9.3, in 0.9 GB |
+
+The phrase search had cost more than the grouping and the map of references that replace it. No function has over a fifth of the profile, and the command
+runs once a week, so it was left there. The row limit rose from one to two million, since programmes reach 1.5 million households and the ledger holds 2^21 accounts.
+
+One run of `TestCommandTimes`, with three validators and the command on three cores together; CPU seconds of the command, and wall seconds in brackets.
+
+| command | 60,000 rows | 1,500,000 rows |
+|---|---|---|
+| `payout approve`, first | 0.4 (0.7) | 8.2 (14) |
+| `office approve` of it | 0.3 (0.4) | 2.8 (4.7) |
+| `payout approve --repeats`, with the comparison | 0.7 (2.6) | 13 (72) |
+| `payout run` | 0.6 (10) | 17 (332) |
