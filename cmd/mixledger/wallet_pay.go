@@ -170,7 +170,8 @@ func (f *waitFlag) retryWhileReading(ctx context.Context, first *wallet.Reply, p
 	for deadline := time.Now().Add(f.Wait); ; {
 		err := pay()
 		kind := wallet.GetErrorKind(err)
-		if first.IsOffline || kind != wallet.KindNotSynchronized && kind != wallet.KindReadingHistory || time.Now().After(deadline) {
+		isReading := kind == wallet.KindNotSynchronized && first.Health.Connected || kind == wallet.KindReadingHistory && !first.IsOffline
+		if !isReading || time.Now().After(deadline) {
 			return err
 		}
 		select {

@@ -66,7 +66,11 @@ func NewControlHandler(session *Session, updates *Updates) http.Handler {
 		for json.NewEncoder(writer).Encode(reply) == nil && command.Follow && isInProgress(reply.Payment) && !reply.Health.IsReplaced {
 			_ = http.NewResponseController(writer).Flush()
 			select {
-			case reply.Payment = <-changes:
+			case update := <-changes:
+				if update.CreatedAt.Before(reply.Payment.CreatedAt) {
+					continue // It is the outcome of the attempt that the command has retried.
+				}
+				reply.Payment = update
 				// An update can be older than the previous reply. A final one is current, and may have left the history.
 				if !isInProgress(reply.Payment) && !reply.Payment.Status.IsFinal() {
 					if current, err := session.Client.GetPayment(command.Key); err == nil {

@@ -100,3 +100,32 @@ func TestLateUpdateOfASignedCodeDoesNotEndTheWait(t *testing.T) {
 		t.Errorf("the wait ended with %+v and error %v, expected the confirmation", reply, err)
 	}
 }
+
+// retryingClient publishes the outcome of an earlier attempt just after it has queued the next one.
+type retryingClient struct {
+	queuingClient
+	updates *Updates
+}
+
+func (c retryingClient) Pay(order client.Order) (client.Payment, error) {
+	c.updates.Publish(client.Payment{Key: order.Key, Status: client.StatusRejected, CreatedAt: time.Unix(1, 0)})
+	return client.Payment{Key: order.Key, Status: client.StatusQueued, CreatedAt: time.Unix(2, 0)}, nil
+}
+
+func TestOutcomeOfAnEarlierAttemptDoesNotEndTheWait(t *testing.T) {
+	wallet, updates := &Wallet{Directory: t.TempDir()}, new(Updates)
+	server := &http.Server{Handler: NewControlHandler(&Session{Client: retryingClient{updates: updates}}, updates)}
+	listener := must(wallet.ListenControl(t.Context()))
+	go func() { _ = server.Serve(listener) }()
+	defer server.Close()
+
+	command, replyCount := Command{Action: ActionPay, Key: "bread", Order: Order{Key: "bread"}}, 0
+	reply := must(FollowPayment(t.Context(), wallet.Directory, command, time.Hour, func(*Reply) {
+		if replyCount++; replyCount == 2 {
+			updates.Publish(client.Payment{Key: "bread", Status: client.StatusConfirmed, CreatedAt: time.Unix(2, 0)})
+		}
+	}))
+	if reply.Payment.Status != client.StatusConfirmed {
+		t.Errorf("the command ends with %s, expected confirmed", reply.Payment.Status)
+	}
+}

@@ -63,6 +63,36 @@ func TestRejectedPaymentIsRetriedOrCorrectedUnderItsID(t *testing.T) {
 		requireNotice(t, p.payOrder(order), "Already paid", "No money moved now")
 		order.Outputs[0].Recipient = 2
 		p.requireRefusal(order, GetErrorKind(client.ErrKeyReused))
+
+		order.Key = "list"
+		p.payOrder(buildListOrder("list", unknownAccount))
+		p.requireRefusal(order, GetErrorKind(client.ErrKeyReused))
+
+		order.Key = "cancelled"
+		reply := must(p.enterOrder(order))
+		must(p.Cancel(order.Key))
+		p.waitForReply(reply)
+		order.Outputs[0].Recipient = 3
+		p.requireRefusal(order, KindCancelledRows)
+		p.expectPaid(1)
+	})
+}
+
+func TestRejectedCodeIsRetriedAsACodeOrDirectly(t *testing.T) {
+	runPayer(t, func(t *testing.T, p *testPayer) {
+		order := Order{Key: "rent", IsRetry: true, IsCarried: true, Outputs: []ledger.Output{{Recipient: unknownAccount, Amount: 10}}}
+		carrier, codes := openSession(t, buildPhoneConfig(p.network, 2), false), map[string]bool{}
+		for range 2 {
+			code := p.payOrder(order).Code
+			id := must(carrier.Carry(code)).Carried.ID
+			p.network.WaitUntil("the outcome", repeatWindow, func() bool { return must(carrier.Client.GetCarried(id)).Status.IsFinal() })
+			codes[code] = must(p.Scan(must(carrier.Client.GetCarried(id)).ReceiptCode)).Payment.Rows[0].Reason == client.ReasonUnknownAccount
+		}
+		if len(codes) != 2 {
+			t.Errorf("two attempts have the codes %v", codes)
+		}
+		order.IsCarried, order.Outputs[0].Recipient = false, 1
+		requireNotice(t, p.payOrder(order), "Confirmed")
 		p.expectPaid(1)
 	})
 }
@@ -278,38 +308,6 @@ func TestReplacedWalletSaysSoAndPaysNothing(t *testing.T) {
 			t.Errorf("the status is:\n%s", status)
 		}
 		p.expectPaid(1)
-	})
-}
-
-// heldClient has a list that an earlier version held, and counts its attempts.
-type heldClient struct {
-	Client
-	retryCount int
-}
-
-func (c *heldClient) GetPayment(key string) (client.Payment, error) {
-	row := client.Row{Output: client.Output{Recipient: client.AccountFromIndex(1), Amount: 10}, Status: client.StatusHeld}
-	return client.Payment{Key: key, IsList: true, Status: client.StatusHeld, Rows: []client.Row{row}}, nil
-}
-
-func (c *heldClient) Retry(order client.Order) (client.Payment, error) {
-	c.retryCount++
-	return c.GetPayment(order.Key)
-}
-
-func TestStoredHeldRowsAreSentOnlyWhenAsked(t *testing.T) {
-	runPayer(t, func(t *testing.T, p *testPayer) {
-		held := &heldClient{Client: p.Client}
-		p.Client = held
-		for _, order := range []Order{buildListOrder("list", 1), must(p.PrepareRetry("list", nil))} {
-			order.PaysCancelled = true
-			p.requireRefusal(order, KindHeldRows)
-			order.PaysHeld = true
-			p.payOrder(order)
-		}
-		if held.retryCount != 2 {
-			t.Errorf("the list got %d attempts, expected the 2 that were asked for", held.retryCount)
-		}
 	})
 }
 

@@ -44,7 +44,8 @@ type RetryPlan struct {
 	Earlier client.Payment
 	// Unpaid holds the order's rows that Earlier has neither paid nor dismissed. The ledger refuses those that overlap a paid one.
 	Unpaid []ledger.Output
-	// CancelledCount and HeldCount count the rows of Unpaid whose account has such a row in Earlier.
+	// CancelledCount and HeldCount count the rows of Unpaid whose account has such a row in Earlier. A single payment
+	// counts whatever its account.
 	CancelledCount, HeldCount int
 	// IsForgotten is set if the attempt needs client.Client.ConfirmNewKeys.
 	IsForgotten bool
@@ -82,10 +83,10 @@ func (s *Session) PlanRetry(order Order) *RetryPlan {
 			continue
 		}
 		plan.Unpaid = append(plan.Unpaid, output)
-		if isCancelled[output.Recipient] {
+		if isCancelled[output.Recipient] || !earlier.IsList && len(isCancelled) > 0 {
 			plan.CancelledCount++
 		}
-		if wasHeld[output.Recipient] {
+		if wasHeld[output.Recipient] || !earlier.IsList && len(wasHeld) > 0 {
 			plan.HeldCount++
 		}
 	}
@@ -96,11 +97,13 @@ func (s *Session) PlanRetry(order Order) *RetryPlan {
 func (s *Session) retryOrder(order Order, plan *RetryPlan) (client.Payment, error) {
 	earlier, name := plan.Earlier, QuoteText(order.Key)
 	converted := order.convert()
-	converted.PayoutID, converted.IsList = plan.PayoutID, converted.IsList || earlier.IsList
+	converted.PayoutID = plan.PayoutID
 	switch tally := tallyRows(earlier.Rows); {
 	case order.HasDefaultName && MayHavePaid(earlier):
 		return client.Payment{}, NewError(KindNameInUse, "error.name_in_use", name, FormatTime(earlier.CreatedAt),
 			tally.paidCount+tally.alreadyPaidCount, len(earlier.Rows))
+	case earlier.IsList && !order.isList():
+		return client.Payment{}, client.ErrKeyReused
 	case order.HasRows(earlier) && len(plan.Unpaid) == 0:
 		return earlier, nil
 	case !earlier.IsList && MayHavePaid(earlier) && !order.HasRows(earlier):

@@ -1,7 +1,6 @@
 package wallet
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/bilvana/mixledger/client"
@@ -46,10 +45,24 @@ func TestRejectedSaleIsPaidOnlyByANewRequest(t *testing.T) {
 	})
 }
 
+// amendedClient lists its newest payment as an earlier version's retry of amendedKey.
+type amendedClient struct {
+	Client
+	amendedKey string
+}
+
+func (c amendedClient) ListRetainedPayments() []client.Payment {
+	payments := c.Client.ListRetainedPayments()
+	payments[len(payments)-1].AmendedKey = c.amendedKey
+	return payments
+}
+
 func TestRequestThatVersion3RetriedReadsAlreadyPaid(t *testing.T) {
 	runWithRejectedSale(t, func(t *testing.T, n *inprocess.Network, buyer, _ *Session, order Order) {
-		retry := must(buyer.Client.Pay(client.Order{Key: "retry-" + strings.ToLower(computeCodeDigest(order.GetKey())[:16]), Outputs: order.convert().Outputs}))
+		retry := must(buyer.Client.Pay(client.Order{Key: "retry", Outputs: order.convert().Outputs}))
 		waitForOutcome(n, buyer, retry.Key)
+		buyer.Client = amendedClient{buyer.Client, order.GetKey()}
+		buyer.loadLaterKeys()
 		for _, payment := range []client.Payment{must(buyer.Pay(order)), must(buyer.FindPayment(order))} {
 			if summary := buyer.GetOverview().SummarizeRepeat(payment); summary.Label != noticeAlreadyPaid.label {
 				t.Errorf("the paid request reads %q", FormatNotice(summary.Notice))

@@ -51,7 +51,7 @@ func TestEndToEndPageCorrectsEachRowOnce(t *testing.T) {
 	p.waitForText("rows-paid", "Paid, and verified by proof", "3.00 XTS", "no longer in the list")
 
 	p.uploadList(m, url, "", 1, 2, 900)
-	p.waitForText("name-in-use", "You have a list named list already", "Rows to pay now: 1")
+	p.waitForText("name-in-use", "You already have a list named “list”", "Rows to pay now: 1")
 	p.tapTwice("#rename")
 	p.typeText("name", "week-2")
 	p.waitForText("list-form", "Name of this list")

@@ -23,7 +23,7 @@ func TestEndToEndWalletGuide(t *testing.T) {
 		script += block[1]
 	}
 
-	m := startNetwork(t, 3, 3, getFastParameters())
+	m := startNetwork(t, 3, 4, getFastParameters())
 	for account, name := range []string{"wallet", "localnet/wallet-2"} {
 		m.createFundedWallet(name, uint32(account))
 		m.startWallet(name)
@@ -43,7 +43,7 @@ func TestEndToEndWalletGuide(t *testing.T) {
 	credentials.Restored = true
 	m.createWalletWith("restored", credentials)
 	m.startWallet("restored")
-	m.writeFile("list.csv", "account,amount\n100105,5\n100202,7.50\n100202,8\n")
+	m.writeFile("list.csv", "account,amount\n100105,5\n100202,7.50\n100396,8\n")
 	requireText(t, m.runRefusedCommand("wallet pay-list list.csv --wallet restored"), "--continue")
 	requireText(t, m.runCommand("wallet pay-list list.csv --id week-2 --wallet restored"), "1 of 3 rows paid now (8.00 XTS)")
 	requireText(t, m.runCommand("wallet take-over --wallet restored"), "active wallet")

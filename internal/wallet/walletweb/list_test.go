@@ -46,7 +46,7 @@ func TestFileOfOneNameIsCorrectedOrRenamed(t *testing.T) {
 		page.submitForm("confirm", nil, nil)
 		page.waitForText(n, "Partly paid")
 
-		page.uploadList("", []uint32{1, 2, 3}, "upload already", "nothing now: 2. Rows to pay now: 1", `class="figure">1.00 XTS`)
+		page.uploadList("", []uint32{1, 2, 3}, "already have a list named", "nothing now: 2. Rows to pay now: 1", `class="figure">1.00 XTS`)
 		review := page.body
 		for range 2 {
 			page.body = review
