@@ -100,7 +100,7 @@ func TestRejectedCodeIsRetriedAsACodeOrDirectly(t *testing.T) {
 func TestCancelledRowsArePaidOnlyWhenAsked(t *testing.T) {
 	for _, isRestored := range []bool{false, true} {
 		t.Run(fmt.Sprint("restored ", isRestored), func(t *testing.T) {
-			runPayer(t, func(t *testing.T, p *testPayer) {
+			runPayer(t, func(_ *testing.T, p *testPayer) {
 				p.payCancelledList(1, 2)
 				order := buildListOrder("list", 1, 2)
 				if isRestored {

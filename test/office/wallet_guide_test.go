@@ -29,7 +29,8 @@ func TestEndToEndWalletGuide(t *testing.T) {
 		m.startWallet(name)
 	}
 	command := exec.CommandContext(t.Context(), "bash", "-c", script)
-	command.Dir, command.Env = m.directory, append(m.buildCommand("wallet").Env, "PATH="+filepath.Dir(executable))
+	command.Dir, command.Env = m.directory, m.buildCommand("wallet").Env
+	command.Env = append(command.Env, "PATH="+filepath.Dir(executable))
 	output, err := command.CombinedOutput()
 	requireText(t, string(output), "exit 1: mixledger wallet pay-list", "Confirmed. 1 of 2 rows paid now (7.50 XTS), verified by proof. 1 paid earlier")
 	if err != nil || strings.Count(string(output), "exit 1:") != 1 {
