@@ -247,6 +247,23 @@ func TestListUnderANewNameIsRefusedUntilItsCaseIsStated(t *testing.T) {
 	}
 }
 
+func TestContinuedListRetriesItsRejectedRowsButNoCancelledOne(t *testing.T) {
+	runPayer(t, func(t *testing.T, p *testPayer) {
+		p.payCancelledList(1, 2)
+		order := buildListOrder("renamed", 1, 2)
+		order.ContinuesLatestList = true
+		p.requireRefusal(order, KindCancelledRows)
+
+		order = buildListOrder("large", 3, 4)
+		order.Outputs[1].Amount = phonenet.OpeningBalance
+		p.payOrder(order)
+		payDirectly(p.network, openSession(t, buildPhoneConfig(p.network, 2), false), "funds", ledger.Output{Amount: 10})
+		p.restoreFromPhrase()
+		requireNotice(t, p.payOrder(order), "Confirmed", "1 of 2 rows paid now")
+		p.expectPaid(3, 4)
+	})
+}
+
 // Every week's file has one name, and may have one set of rows.
 func TestFileNameIsAListsNameOnlyOnce(t *testing.T) {
 	runPayer(t, func(t *testing.T, p *testPayer) {

@@ -92,6 +92,8 @@ func (s Snapshot) DescribeConnection() string {
 		return s.DescribeStop()
 	case s.IsOffline:
 		return s.translate("connection.offline")
+	case health.IsNetworkDown:
+		return s.translate("connection.network_down")
 	case health.Problem != "" && health.Ready:
 		return s.translate("connection.degraded", health.Problem)
 	case health.Problem != "":

@@ -171,10 +171,21 @@ func (s *Session) payLocked(order Order) (client.Payment, error) {
 	case order.SaleID != "":
 		return s.paySaleDirectly(order)
 	}
+	return s.payFirstAttempt(order)
+}
+
+// payFirstAttempt queues order, or returns the payment that has its key.
+func (s *Session) payFirstAttempt(order Order) (client.Payment, error) {
 	payment, err := s.Client.Pay(order.convert())
 	if errors.Is(err, client.ErrKeyReused) && order.IsList && order.Revision == "" {
 		if earlier, _ := s.Client.GetPayment(order.Key); earlier.IsList && !CanRetry(earlier) {
 			err = client.ErrPaymentOpen
+		}
+	}
+	// A new key that continues the latest list takes its outcomes. If those leave nothing to send, the order retries them.
+	if err == nil && order.isList() && payment.Status.IsFinal() && order.IsRetry && order.Revision == "" {
+		if plan := s.PlanRetry(order); plan != nil {
+			return s.retryOrder(order, plan)
 		}
 	}
 	return payment, err

@@ -70,7 +70,7 @@ func TestEndToEndNothingIsPaidTwice(t *testing.T) {
 		m.runCommand(approve, "corrected.csv", "forgotten", worker+","+office, "corrected.proposal")
 		description := m.runCommand("office approve corrected.proposal --key @approver-2 --yes")
 		m.runCommand("office submit corrected.proposal --key @payer")
-		m.runCommand("wallet pay-list corrected.csv --payout forgotten --wallet worker")
+		m.runCommand("wallet pay-list corrected.csv --payout forgotten --repeat --wallet worker")
 		m.runRefusedCommand("wallet pay-list week.csv --wallet worker") // superseded
 		m.requireBalance(account(1), "1057.50")
 		m.requireBalance(account(2), "1011.00")

@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/lab/devnet"
 	"github.com/bilvana/mixledger/internal/lab/process"
 	"github.com/bilvana/mixledger/internal/node"
@@ -315,7 +316,8 @@ func TestEndToEndHistorySurvivesLossesReplacementsAndDamage(t *testing.T) {
 		return status.Height > earlyHeight+30
 	})
 	h.startWallet("resender")
-	requireText(t, h.runCommand("%s --wallet resender", firstPayment), "Confirmed")
+	// The later payments show it that it is a replaced copy. It must still get the outcome of its own.
+	h.waitForPayment("resender", "first", "confirmed", func(payment client.Payment) bool { return payment.Status == client.StatusConfirmed })
 
 	t.Log("a phone that has been offline throughout lists its incoming payments")
 	h.startWallet("offline")

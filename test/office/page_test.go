@@ -139,14 +139,19 @@ func (m *machine) writeWorkbook(name string, worksheets map[string][][]any) stri
 
 func (m *machine) waitUntilSigned(walletName, key string) {
 	m.t.Helper()
+	m.waitForPayment(walletName, key, "signed", func(payment client.Payment) bool { return payment.Rows[0].TransactionID != "" })
+}
+
+func (m *machine) waitForPayment(walletName, key, description string, condition func(client.Payment) bool) {
+	m.t.Helper()
 	for deadline, ticks := time.Now().Add(stepTimeout), time.Tick(200*time.Millisecond); time.Now().Before(deadline); <-ticks {
 		var payment client.Payment
 		output, _ := m.buildCommand("wallet status --json --wallet " + walletName + " " + key).Output() // It fails without a final outcome.
-		if json.Unmarshal(output, &payment) == nil && payment.Rows[0].TransactionID != "" {
+		if json.Unmarshal(output, &payment) == nil && condition(payment) {
 			return
 		}
 	}
-	m.t.Fatalf("payment %s is not signed after %v", key, stepTimeout)
+	m.t.Fatalf("payment %s is not %s after %v", key, description, stepTimeout)
 }
 
 func TestEndToEndWalletPage(t *testing.T) {

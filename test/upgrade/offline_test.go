@@ -74,8 +74,15 @@ func payOfflineAcrossUpgrade(s *site, old release) {
 	s.startWallets("shop")
 	s.startOfflineWallet("buyer")
 
-	// A receipt code of the old format, a payment code of the old format, and a new payment.
+	// A receipt code of the old format, a payment code of the old format, which is void and replaced, and a new payment.
 	s.runCommand("wallet scan collected.receipt --wallet buyer")
+	voidReceipt, err := s.buildCommand("wallet collect uncollected --sale %s --wallet shop", uncollected).Output()
+	if err == nil {
+		s.t.Fatal("a code of the old format has paid its sale")
+	}
+	s.writeFile("void.receipt", string(voidReceipt))
+	s.requireRefusal("Have this one carried", "wallet scan void.receipt --wallet buyer")
+	s.writeFile("uncollected", s.runCommand("wallet status sale-%s --wallet buyer", uncollected))
 	s.collectCode("uncollected", uncollected)
 	s.runCommand("wallet scan uncollected.receipt --wallet buyer")
 	added := s.signCode("added", 4)

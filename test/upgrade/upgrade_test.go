@@ -227,10 +227,8 @@ func upgradeUnderLoad(t *testing.T, s *site, old release) {
 	s.startWallets(wallets...)
 	s.waitForStatus("the catch-up", func(status node.Status) bool { return status.Replica.CaughtUp }, "a", "b", "c")
 	description := s.runCommand("restart show a")
-	if old.format < chain.CurrentFormat {
-		s.requireText(s.runCommand("status a"), "waiting for the upgrade")
-		s.requireText(description, fmt.Sprintf("-> %d", chain.CurrentFormat))
-	}
+	s.requireText(s.runCommand("status a"), "waiting for the upgrade")
+	s.requireText(description, fmt.Sprintf("-> %d", chain.CurrentFormat))
 	s.approveRestart("a", "c")
 	s.killProcesses("c")
 	if old.format < chain.Format3 { // Later releases know the restart rounds.
@@ -257,7 +255,8 @@ func upgradeUnderLoad(t *testing.T, s *site, old release) {
 		return nil
 	})
 	s.runCommand("wallet pay %s 12.50 --id early --wallet dia", p.accounts["ada"])
-	_, _ = s.tryCommand("wallet pay-list week.csv --payout week --id week --wallet dia") // The ledger skips the paid row.
+	s.requireRefusal("--repeat", "wallet pay-list week.csv --payout week --id week --wallet dia") // The latest list has paid ben.
+	s.requireText(s.runCommand("wallet pay-list week.csv --payout week --id week --repeat --wallet dia"), "1 of 2 rows paid now")
 	p.recordPayment("dia", "cem", "week", 20_00)
 	if old.format < chain.Format4 { // The proposal opens, and must be made again.
 		s.requireRefusal("make a new one", "office approve open.proposal --key second.key --yes")

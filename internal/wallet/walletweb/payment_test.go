@@ -59,3 +59,20 @@ func TestEachReviewOfOneFormPaysWhatItShowed(t *testing.T) {
 	}
 	page.requirePaymentCount(2)
 }
+
+// unansweredClient reaches no entry.
+type unansweredClient struct{ wallet.Client }
+
+func (unansweredClient) GetHealth() client.Health {
+	return client.Health{IsNetworkDown: true, Problem: "English"}
+}
+
+func TestEveryPageSaysThatTheNetworkIsDown(t *testing.T) {
+	page := openPage(t, buildOfflineConfig())
+	page.session.Client, page.session.IsOffline, page.language = unansweredClient{page.session.Client}, false, "fr"
+	for _, path := range []string{"", "pay", "more"} {
+		if page.openPath(path, "Le réseau est en panne"); page.hasText(": English") {
+			t.Errorf("%q has the untranslated problem:\n%s", path, page.body)
+		}
+	}
+}
