@@ -12,7 +12,6 @@ import (
 	"github.com/bilvana/mixledger/internal/base/textcode"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/crypto/token"
-	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/lab/phonenet"
 	"github.com/bilvana/mixledger/internal/office/enrolment"
 )
@@ -88,7 +87,7 @@ func TestOnlyCertifiedRostersAreImported(t *testing.T) {
 }
 
 // The token authority gives one person an invitation of their own. The entry sees each token's certificate.
-func TestKnownIssueTokenAuthorityCanMarkOnePhone(t *testing.T) {
+func TestLimitTokenAuthorityCanMarkOnePhone(t *testing.T) {
 	runNetwork(t, 1, nil, func(n *testNetwork) {
 		issuer, err := token.NewIssuer(phonenet.Authority, time.Now().Add(time.Hour))
 		n.Require(err)
@@ -97,6 +96,6 @@ func TestKnownIssueTokenAuthorityCanMarkOnePhone(t *testing.T) {
 		if _, err := credentials.BeginEnrolment(n.network, enrolment.EncodeInvitation(issuer.Certificate())); err == nil {
 			violation = errors.New("the wallet accepts a certificate without a proof that it is the period's only one")
 		}
-		knownissue.ExpectFailure(n.t, violation)
+		n.expectLimit(violation)
 	})
 }

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 	"github.com/bilvana/mixledger/internal/wallet/orderbook"
@@ -172,7 +171,7 @@ func TestListThatIsOlderThanTheLatestTwoMayBeForgotten(t *testing.T) {
 	})
 }
 
-func TestKnownIssueUnlockedWalletDisclosesPrunedPayments(t *testing.T) {
+func TestLimitUnlockedWalletDisclosesPrunedPayments(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone := n.newPhone(0, lossless)
 		phone.config.HistoryLimit = 1
@@ -189,6 +188,6 @@ func TestKnownIssueUnlockedWalletDisclosesPrunedPayments(t *testing.T) {
 		if contents, _ := answer.Page.Sent[0].Transaction.Decode(); slices.Contains(contents.Outputs, ledger.Output{Recipient: 2, Amount: 100}) {
 			violation = errors.New("the wallet's credentials recover a payment that has left its history")
 		}
-		knownissue.ExpectFailure(n.t, violation)
+		n.expectLimit(violation)
 	})
 }

@@ -156,3 +156,11 @@ func (n *testNetwork) expectError(err, expected error) {
 		n.t.Fatalf("the error is %v, expected %v", err, expected)
 	}
 }
+
+// expectLimit fails if violation is nil, because docs/client.md then states a limit that no longer holds.
+func (n *testNetwork) expectLimit(violation error) {
+	n.t.Helper()
+	if violation == nil {
+		n.t.Error("the documented limit does not apply")
+	}
+}

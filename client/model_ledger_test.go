@@ -152,6 +152,7 @@ func (w *modelWallet) open() {
 	}
 	l := w.model.ledger
 	config := &Config{Network: w.model.network, Store: w, Credentials: w.credentials, WallClock: l.GetNetworkTime, DiscardReceipts: true}
+	config.HistoryLimit = w.model.historyLimit
 	l.require(config.applyDefaults())
 	w.failCountdown, w.Client = 0, &Client{wallet: &wallet{config: config, mutex: make(queueMutex, 1), link: l}}
 	w.wallet.mutex.Lock()

@@ -3,6 +3,7 @@ package client
 import (
 	"crypto/ed25519"
 	"errors"
+	"flag"
 	"fmt"
 	"maps"
 	"slices"
@@ -42,9 +43,14 @@ type accountModel struct {
 	takeovers []uint64
 	giftCount uint32
 	keyCount  int
+	// historyLimit is Config.HistoryLimit.
+	historyLimit int
 }
 
 var modelPayouts = [][]byte{nil, nil, DerivePayoutID("first"), DerivePayoutID("second")}
+
+// A case signs up to thousands of transactions, so the default run is short. -rapid.seed=0 -rapid.checks=1000 searches.
+func init() { _, _ = flag.Set("rapid.checks", "25"), flag.Set("rapid.seed", "1") }
 
 // TestOneActiveWallet has copies, restores, key replacements, edited lists, payouts, codes, cancellations and crashes.
 // journal/wallet-rewrite.md lists the changes of the wallet that make it fail.
@@ -52,15 +58,9 @@ func TestOneActiveWallet(t *testing.T) {
 	t.Parallel()
 	network := newModelNetwork(t)
 	rapid.Check(t, func(t *rapid.T) {
-		m := &accountModel{
-			network: network, ledger: newModelLedger(t, network.genesis), seed: phonenet.GetAccountSeed(0),
-			byKey: map[string]*modelDebt{}, signed: map[chain.Hash]*signedTransaction{},
-		}
-		defer func() {
-			for _, w := range m.opened {
-				w.wallet.close()
-			}
-		}()
+		m := newAccountModel(t, network)
+		defer m.closeWallets()
+		m.historyLimit = rapid.SampledFrom([]int{10_000, 10_000, 5}).Draw(t, "history limit")
 		for _, id := range modelPayouts[2:] {
 			m.ledger.saveOffice(ledger.UnsignedTransaction{
 				Kind: ledger.KindFundPayout, Payout: ledger.PayoutID(id), Payers: []uint32{0}, Outputs: convertOutputs(buildList(3, uint64(id[0])+1)),
@@ -71,12 +71,25 @@ func TestOneActiveWallet(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"enter": m.enterNewDebt, "enter again": m.enterDebtAgain, "enter elsewhere": m.enterDebtOnSuccessor, "cancel": m.cancelDebt,
 			"run": m.runSlots, "carry": m.carryTransaction, "gift": m.receiveGift, "crash": m.crashWallet, "switch": m.switchWallet,
-			"copy": m.copyWallet, "sign codes": m.signCodes, "finish latest list": m.finishLatestList, "age": m.ageHistory,
+			"copy": m.copyWallet, "sign codes": m.signCodes, "finish latest list": m.finishLatestList, "age": m.ageHistory, "overtake copy": m.overtakeCopy,
 			"confirm keys": func(*rapid.T) { _ = m.current.ConfirmNewKeys() },
 			"":             func(*rapid.T) { m.checkLedger() },
 		})
 		m.finishAllWallets(t)
 	})
+}
+
+func newAccountModel(t *rapid.T, network *Network) *accountModel {
+	return &accountModel{
+		network: network, ledger: newModelLedger(t, network.genesis), seed: phonenet.GetAccountSeed(0),
+		byKey: map[string]*modelDebt{}, signed: map[chain.Hash]*signedTransaction{},
+	}
+}
+
+func (m *accountModel) closeWallets() {
+	for _, w := range m.opened {
+		w.wallet.close()
+	}
 }
 
 func (m *accountModel) addWallet(credentials Credentials, original *modelWallet) *modelWallet {
@@ -250,12 +263,31 @@ func (m *accountModel) signCodes(t *rapid.T) {
 	m.signPurchases(rapid.SampledFrom([]int{0, 1, 2, 3, 70, 450}).Draw(t, "codes"))
 }
 
-// ageHistory makes the wallet's own purchases exceed the ledger's memory, unless another wallet stops it.
+// ageHistory makes the wallet's own purchases exceed the ledger's memory, unless another wallet stops it, and
+// then repeats a debt.
 func (m *accountModel) ageHistory(t *rapid.T) {
-	const batchSize = 50
-	if rapid.IntRange(0, 2).Draw(t, "is skipped") > 0 {
-		return
+	if rapid.IntRange(0, 2).Draw(t, "is skipped") == 0 {
+		m.addPurchases()
 	}
+	if len(m.debts) > 0 {
+		m.enterDebtAgain(t)
+	}
+}
+
+// overtakeCopy has a copy that stays offline sign a debt, which the original then pays and may outlast.
+func (m *accountModel) overtakeCopy(t *rapid.T) {
+	original, debt := m.current, &modelDebt{key: m.drawKey(), file: []Output{newOutput(10, 5)}, maxTotals: map[uint32]uint64{10: 5}}
+	m.debts, m.byKey[debt.key] = append(m.debts, debt), debt
+	copied := m.addWallet(original.credentials, original)
+	m.signCodes(t)
+	_, _ = copied.SignCode(Order{Key: debt.key, Outputs: debt.file}, "")
+	m.current = original
+	m.repeatDebt(t, debt)
+	m.ageHistory(t)
+}
+
+func (m *accountModel) addPurchases() {
+	const batchSize = 50
 	for range 2*ledger.RememberedCount/batchSize + 1 {
 		m.current.checkBalance()
 		first := len(m.history)

@@ -3,8 +3,6 @@ package client
 import (
 	"testing"
 	"time"
-
-	"github.com/bilvana/mixledger/internal/lab/knownissue"
 )
 
 func TestSlowClockIsKnownBeforeTheFirstPacket(t *testing.T) {
@@ -160,7 +158,7 @@ func TestFastClockDelaysAPaymentOnlyAfterALongOutage(t *testing.T) {
 	}
 }
 
-func TestKnownIssueFastClockThatStopsHidesAnOutageBeforeTheFirstSession(t *testing.T) {
+func TestLimitFastClockThatStopsHidesAnOutageBeforeTheFirstSession(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		const outage = 10 * time.Minute
 		phone := n.openOfflinePhone(0)
@@ -169,7 +167,7 @@ func TestKnownIssueFastClockThatStopsHidesAnOutageBeforeTheFirstSession(t *testi
 		n.Require(phone.Close())
 		time.Sleep(outage)
 		phone.config.Offline, phone.config.WallClock = false, time.Now
-		knownissue.ExpectFailure(n.t, phone.start().checkDelay("queued"))
+		n.expectLimit(phone.start().checkDelay("queued"))
 	})
 }
 
@@ -195,8 +193,8 @@ func TestCorrectedClockThatStopsDoesNotHideAnOutage(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) { n.Require(checkCorrectedClock(n, time.Hour, 10*time.Minute)) })
 }
 
-func TestKnownIssueCorrectedClockThatStopsForItsFormerLagHidesAnOutage(t *testing.T) {
+func TestLimitCorrectedClockThatStopsForItsFormerLagHidesAnOutage(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-		knownissue.ExpectFailure(n.t, checkCorrectedClock(n, 10*time.Minute, 10*time.Minute))
+		n.expectLimit(checkCorrectedClock(n, 10*time.Minute, 10*time.Minute))
 	})
 }

@@ -132,7 +132,7 @@ func (b *Book) Synchronize(packet uint64, statement *ledger.Statement) {
 // computeSince returns Order.Since for an order that is entered now.
 func (b *Book) computeSince(order *Order) uint64 {
 	saleHeight, isSale := readSaleHeight(order.Key)
-	if order.IsKeyNew || b.AreKeysNew || isSale && saleHeight >= b.UnknownHeight {
+	if order.IsKeyNew || isSale && saleHeight >= b.UnknownHeight {
 		return b.Base.Count
 	}
 	return 0

@@ -12,6 +12,7 @@ import (
 // PrepareFirstAttempt completes an order that has Key, Rows from NewRows, and the caller's fields. isRepeat says that
 // the user knows a list to pay accounts of the latest one.
 func (b *Book) PrepareFirstAttempt(order *Order, isRepeat bool) {
+	order.IsKeyNew = order.IsKeyNew || b.AreKeysNew
 	order.ID, order.Since = DeriveOrderID(b.config.Key, order.Key), b.computeSince(order)
 	order.NeedsProof = order.IsList && !isRepeat && !b.hasNewProof
 }
@@ -19,7 +20,7 @@ func (b *Book) PrepareFirstAttempt(order *Order, isRepeat bool) {
 // PrepareLaterAttempt is PrepareFirstAttempt for an order that succeeds previous, which has no pending row. Unless
 // isRetry is set, the rows that the ledger has refused stay so.
 func (b *Book) PrepareLaterAttempt(order, previous *Order, isRetry bool) {
-	order.ID, order.After, order.OutcomeEnd, order.IsKeyNew = previous.ID, previous.After, previous.OutcomeEnd, false
+	order.ID, order.After, order.OutcomeEnd, order.IsKeyNew = previous.ID, previous.After, previous.OutcomeEnd, b.AreKeysNew
 	order.NeedsProof = false // The ledger judges the rows under the inherited ID.
 	if order.ID == nil {
 		order.ID = DeriveOrderID(b.config.Key, order.Key)

@@ -44,6 +44,9 @@ type Row struct {
 	// IsInherited marks the outcome of an earlier attempt, and IsDropped such a row that this attempt does not have.
 	IsInherited bool `json:"inherited,omitempty"`
 	IsDropped   bool `json:"dropped,omitempty"`
+
+	// firstPacket is the first one that may hold a new transaction for the row.
+	firstPacket uint64
 }
 
 // GetOutput returns the recipient and the amount.
@@ -70,8 +73,19 @@ func (r *Row) setOutcome(outcome ledger.Outcome) {
 	}
 }
 
-func (r *Row) requeue() {
-	*r = Row{Recipient: r.Recipient, Amount: r.Amount, Offset: r.Offset, Status: StatusQueued}
+// requeue follows the reply to packet.
+func (r *Row) requeue(packet uint64) {
+	*r = Row{Recipient: r.Recipient, Amount: r.Amount, Offset: r.Offset, Status: StatusQueued, firstPacket: addReplyLag(packet)}
+}
+
+func (r Row) isReady(packet uint64) bool { return r.Status == StatusQueued && r.firstPacket <= packet }
+
+// addReplyLag returns the first packet that may depend on the reply to packet, which is 0 for a code.
+func addReplyLag(packet uint64) uint64 {
+	if packet == 0 {
+		return 0
+	}
+	return packet + outbox.ReplyLag
 }
 
 // Order is the stored form of the latest attempt of a payment.
@@ -114,7 +128,7 @@ type Order struct {
 	// NeedsProof keeps the order unsigned until a new proof has shown that the wallet is not a stale copy.
 	NeedsProof bool `json:"needs_proof,omitempty"`
 
-	// IsKeyNew marks a Key that was drawn at random in this session.
+	// IsKeyNew marks a Key that was entered in this session, and that was random or followed Account.AreKeysNew.
 	IsKeyNew bool `json:"-"`
 	// IsOverdue is set by the caller once the order has been open for about a minute.
 	IsOverdue bool `json:"-"`
@@ -213,9 +227,10 @@ func (o *Order) summarizeRows() Status {
 	return StatusCancelled
 }
 
-// delayAfter keeps the reply to packet from changing the packet after it.
-func (o *Order) delayAfter(packet uint64) {
-	if packet != 0 {
-		o.firstPacket = max(o.firstPacket, packet+outbox.ReplyLag)
+// findReadyRow returns the index of the first row that packet may hold in a new transaction, or -1.
+func (o *Order) findReadyRow(packet uint64) int {
+	if packet < o.firstPacket {
+		return -1
 	}
+	return slices.IndexFunc(o.Rows, func(row Row) bool { return row.isReady(packet) })
 }

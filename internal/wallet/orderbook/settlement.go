@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/wallet/outbox"
 )
 
 // maxScanDistance is the number of unknown entries beyond which a replaced wallet does not look for its own among them.
@@ -84,8 +83,7 @@ func (b *Book) finishWaiting(packet uint64) {
 	for _, order := range b.Orders {
 		if order.NeedsProof {
 			b.MarkChanged(order)
-			order.NeedsProof = false
-			order.delayAfter(packet)
+			order.NeedsProof, order.firstPacket = false, addReplyLag(packet)
 		}
 	}
 }
@@ -103,9 +101,8 @@ func (b *Book) reviewForgotten(packet uint64) {
 		}
 		for index := range order.Rows {
 			if row := &order.Rows[index]; row.isForgotten() && b.getSigningState().isActive {
-				row.requeue()
+				row.requeue(packet)
 				order.Code = ""
-				order.delayAfter(packet)
 			}
 		}
 	}
@@ -169,8 +166,8 @@ func (b *Book) applyOutcomes(
 		if row.setOutcome(outcomes[outputIndex]); row.isForgotten() {
 			return
 		}
-		if order.OutcomeEnd == 0 && proof.Packet != 0 {
-			order.outcomePacket = proof.Packet + outbox.ReplyLag
+		if order.OutcomeEnd == 0 {
+			order.outcomePacket = addReplyLag(proof.Packet)
 		}
 		order.OutcomeEnd = max(order.OutcomeEnd, entryIndex+1)
 	})
@@ -179,9 +176,8 @@ func (b *Book) applyOutcomes(
 // releaseRows queues the rows of a transaction that will never give them an outcome.
 func (b *Book) releaseRows(packet uint64, transaction *Transaction) {
 	b.updateRows(transaction, func(order *Order, row *Row, _ int) {
-		row.requeue()
+		row.requeue(packet)
 		order.Code = ""
-		order.delayAfter(packet)
 	})
 	b.removeTransaction(packet, transaction)
 }

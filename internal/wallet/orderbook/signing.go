@@ -53,7 +53,8 @@ func (b *Book) listSignable(packet uint64) (orders []*Order) {
 		return nil
 	}
 	for _, order := range b.Orders {
-		if b.isDue(order) && order.firstPacket <= packet && !b.awaitsProof(order, state) && order.HasRow(StatusQueued) {
+		isReady := b.isDue(order) && !b.awaitsProof(order, state) && order.findReadyRow(packet) >= 0
+		if isReady && (!isSending || !order.IsTakeover()) { // Any transaction takes the account over.
 			orders = append(orders, order)
 		}
 	}
@@ -76,7 +77,7 @@ func (b *Book) SignQueued(packet uint64, freeBytes int) (items []outbox.Item) {
 		}
 	} else if len(orders) > 0 {
 		// Only an executed transaction raises a limit that unused codes have reached. A cancel pays nothing, so it may exceed it.
-		if cancel := b.newCancel(orders[0]); cancel.contents.ComputeSize() <= freeBytes {
+		if cancel := b.newCancel(orders[0], packet); cancel.contents.ComputeSize() <= freeBytes {
 			drafts = append(drafts, cancel)
 		}
 	}
@@ -88,10 +89,9 @@ func (b *Book) SignQueued(packet uint64, freeBytes int) (items []outbox.Item) {
 }
 
 // newCancel returns a transaction without outputs, for which the first queued row of order waits.
-func (b *Book) newCancel(order *Order) *draft {
-	firstRow := slices.IndexFunc(order.Rows, func(row Row) bool { return row.Status == StatusQueued })
+func (b *Book) newCancel(order *Order, packet uint64) *draft {
 	contents := ledger.UnsignedTransaction{Kind: ledger.KindCancel, Account: b.Number, Sequence: b.NextSequence}
-	return &draft{contents, []Span{{order.Number, firstRow, 1}}}
+	return &draft{contents, []Span{{order.Number, order.findReadyRow(packet), 1}}}
 }
 
 // newDraft returns a transaction for order, without rows.
@@ -111,7 +111,7 @@ func (b *Book) planTransactions(orders []*Order, packet uint64, freeBytes int, m
 	for _, order := range orders {
 		empty := b.newDraft(order, state, 0)
 		for index := range order.Rows {
-			if order.Rows[index].Status != StatusQueued {
+			if !order.Rows[index].isReady(packet) {
 				continue
 			}
 			if last != nil && (mayMerge || last.endsWith(order)) && last.canAdd(order, empty) {
@@ -181,11 +181,11 @@ func (b *Book) CanSignCode(order *Order) bool {
 
 // SignCode signs the only queued row of order, if CanSignCode.
 func (b *Book) SignCode(order *Order) {
-	index := slices.IndexFunc(order.Rows, func(row Row) bool { return row.Status == StatusQueued })
+	index := order.findReadyRow(noPacket)
 	if index < 0 || !b.CanSignCode(order) {
 		return
 	}
-	planned := b.newCancel(order)
+	planned := b.newCancel(order, noPacket)
 	if !order.IsTakeover() {
 		planned = b.newDraft(order, b.getSigningState(), b.NextSequence)
 		planned.addRow(order, index, noPacket, math.MaxInt)

@@ -1,0 +1,70 @@
+package client
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
+)
+
+// Two copies of a wallet get the same calls and replies, but one gets each reply only after its next packet is built.
+func TestPacketDoesNotDependOnTheReplyToThePreviousOne(t *testing.T) {
+	t.Parallel()
+	network := newModelNetwork(t)
+	rapid.Check(t, func(t *rapid.T) {
+		m := newAccountModel(t, network)
+		defer m.closeWallets()
+		prompt := m.addWallet(Credentials{Enrolled: true}, nil)
+		if rapid.Bool().Draw(t, "is restored") {
+			m.signPurchases(3)
+			m.ledger.saveBlock(m.history[0].signed)
+			prompt = m.addWallet(Credentials{Enrolled: true, Restored: true}, nil)
+			prompt.checkBalance()
+		}
+		m.signPurchases(rapid.SampledFrom([]int{0, 2, 60, 64}).Draw(t, "codes"))
+		prompt.open()
+		twins := []*modelWallet{prompt, m.addWallet(prompt.credentials, prompt)}
+		for _, w := range twins {
+			m.ledger.require(w.TakeOver())
+		}
+		deliverLateReply := func() {}
+		for slot := range 16 {
+			order := Order{Key: fmt.Sprint(slot), Outputs: buildList(rapid.SampledFrom([]int{0, 0, 1, 2, 250}).Draw(t, "rows"), 5)}
+			// The first list waits for a proof, or starts a reading that no later list may end.
+			if order.IsRepeat = slot > 0; prompt.wallet.listReader != nil {
+				order.Outputs = order.Outputs[:min(len(order.Outputs), 1)]
+			}
+			var number uint64
+			var requests [2][]byte
+			for index, w := range twins {
+				_, _ = w.Pay(order)
+				w.wallet.submitRequest(func(packet uint64, request []byte) { number, requests[index] = packet, request })
+			}
+			if !bytes.Equal(requests[0], requests[1]) {
+				t.Fatalf("packet %d is %x after a prompt reply, and %x after a late one", number, requests[0], requests[1])
+			}
+			deliverLateReply()
+			request, _ := ledger.DecodeRequest(requests[0])
+			if rapid.IntRange(0, 4).Draw(t, "loss") == 4 {
+				request = ledger.Request{}
+			}
+			if open := m.listOpenTransactions(); len(open) > 0 && rapid.IntRange(0, 4).Draw(t, "carrier") == 4 {
+				m.ledger.saveBlock(open[0].signed)
+			}
+			m.ledger.saveBlock(request.Submission.Transactions...)
+			answer := m.ledger.state.AnswerBatch([]ledger.Request{request}, m.ledger, message.AnswerSize)[0]
+			deliverLateReply = func() {}
+			if answer != nil {
+				m.ledger.require(twins[0].wallet.handleAnswer(number, answer))
+				deliverLateReply = func() { m.ledger.require(twins[1].wallet.handleAnswer(number, answer)) }
+			}
+			if twins[0].wallet.book.IsReplaced { // A replaced wallet signs nothing, whenever it has learned that.
+				return
+			}
+		}
+	})
+}
