@@ -144,10 +144,10 @@ func (w *wallet) advanceListReading(page *ledger.Page, end *ledger.Checkpoint) {
 	isWithheld := func(entry ledger.SentEntry) bool { return entry.Transaction == nil && !entry.IsFormat1 }
 	isDisclosed := reading.RequestCount >= disclosureRequestCount || !slices.ContainsFunc(page.Sent, isWithheld)
 	if len(page.Sent) > 0 && isDisclosed && page.Verify(reader.Cursor) && w.holdSentPage(page) == nil {
-		// A page that follows a timeout may only lead to the same false hint.
-		if reader.ReadPage(page); reading.RequestCount < pageTimeoutPackets {
+		if page.Start.Count < reader.UnreadCount { // A repeated page may only lead to the same false hint.
 			reading.RequestCount = 0
 		}
+		reader.ReadPage(page)
 	}
 	w.stageAccount()
 	w.setListReading(reader)

@@ -137,6 +137,25 @@ func TestListIsRefusedIfTheLatestOneCannotBeRead(t *testing.T) {
 	}
 }
 
+func TestListReadingContinuesAfterATimeout(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		n.connectPhone(0, lossless).payAndConfirm("week", buildList(2, 5)...)
+		n.addEntries(150)
+		pageCount := 0
+		n.Update(func() {
+			n.RewriteAnswer = func(request ledger.Request, answer []byte) []byte {
+				if request.Query != nil && request.Query.End.Count > 0 {
+					if pageCount++; pageCount > 4 && pageCount <= 4+pageTimeoutPackets {
+						return nil
+					}
+				}
+				return answer
+			}
+		})
+		n.restoreFromPhrase(0).expectLatestListError(Order{Key: "random", Outputs: buildList(3, 5), IsKeyNew: true}, 2, false)
+	})
+}
+
 // Every second row is rejected, so a full transaction and its outcomes exceed a page.
 func TestListWithAnUndisclosedTransactionPaysNoRowAgain(t *testing.T) {
 	for _, key := range []string{"week", "random"} {

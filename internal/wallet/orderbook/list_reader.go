@@ -22,6 +22,8 @@ type ListReader struct {
 	// IsIncomplete reports that an entry which was not read may be of the latest list.
 	IsIncomplete bool `json:"incomplete,omitempty"`
 
+	// UnreadCount is the index of the oldest entry that was read.
+	UnreadCount uint64 `json:"unread_count,omitempty"`
 	// PassedCount is the number of entries since the last one with the ID of List, or else since its first row or the start.
 	PassedCount int `json:"passed_count,omitempty"`
 	// FirstSequence is the lowest sequence number of List, and HasFirstAttempt is set if that part can begin a list.
@@ -34,18 +36,21 @@ type ListReader struct {
 // Start makes the reading begin at end, the verified end of a statement's sent history, unless it has begun.
 func (r *ListReader) Start(end ledger.Checkpoint) {
 	if r.Cursor.Count == 0 && !r.IsFinished {
-		r.Cursor, r.PreviousCursor, r.IsFinished = end, end, end.Count == 0
+		r.Cursor, r.PreviousCursor, r.UnreadCount, r.IsFinished = end, end, end.Count, end.Count == 0
 	}
 }
 
 // Abandon ends a reading whose next page no exit supplies.
 func (r *ListReader) Abandon() { r.IsFinished, r.IsIncomplete, r.Sequences = true, true, nil }
 
-// ReadPage consumes a verified page that ends at Cursor.
+// ReadPage consumes a verified page that ends at Cursor. After a return to PreviousCursor it may repeat entries.
 func (r *ListReader) ReadPage(page *ledger.Page) {
 	for offset, entry := range slices.Backward(page.Sent) {
 		index := page.Start.Count + uint64(offset)
-		r.PassedCount++
+		if index >= r.UnreadCount {
+			continue
+		}
+		r.UnreadCount, r.PassedCount = index, r.PassedCount+1
 		r.readEntry(index, &entry)
 		if r.IsFinished = index == 0 || r.PassedCount >= ledger.RememberedCount || r.hasPassedStart(); r.IsFinished {
 			r.IsIncomplete, r.Sequences = r.IsIncomplete || index > 0 && len(r.List.Rows) == 0, nil

@@ -45,7 +45,9 @@ func TestListReaderEndsOnlyBeforeTheFirstPartOfTheLatestList(t *testing.T) {
 		"a number is missing": {[]testPart{{3, 1, false}, {5, 2, false}}, []uint32{5}, false},
 	} {
 		var reader ListReader
-		reader.ReadPage(buildPage(t, 3, testCase.parts))
+		page := buildPage(t, 3, testCase.parts)
+		reader.Start(page.ComputeEnd())
+		reader.ReadPage(page)
 		var recipients []uint32
 		for _, row := range reader.List.Rows {
 			recipients = append(recipients, row.Recipient)
