@@ -129,10 +129,18 @@ func (o *Office) queryRepeats(ctx context.Context, action Action) ([]string, err
 	if err != nil {
 		return nil, err
 	}
-	return nil, fmt.Errorf("%q repeats the rows or the name of another payout:\n%s\n"+
+	return nil, RepeatsError{uncovered, fmt.Sprintf("%q repeats the rows or the name of another payout:\n%s\n"+
 		"To correct that payout use its name. Otherwise omit those rows, or to pay them again, make a new proposal, %s, with%s",
-		action.PayoutName, strings.Join(notes, "\n"), currentHeightRemedy, formatRepeatFlags(action, uncovered))
+		action.PayoutName, strings.Join(notes, "\n"), currentHeightRemedy, formatRepeatFlags(action, uncovered))}
 }
+
+// RepeatsError refuses an approval that repeats payouts which it does not cover. Its text is for the commands.
+type RepeatsError struct {
+	Uncovered []system.Repeat
+	text      string
+}
+
+func (e RepeatsError) Error() string { return e.text }
 
 // formatRepeatFlags returns the flags with which a new proposal of action covers the payouts in uncovered too.
 func formatRepeatFlags(action Action, uncovered []system.Repeat) string {
