@@ -79,6 +79,8 @@ first, with the payer's key, so that a repeated file goes back to its author and
 | An encrypted disk | Nothing can check it, and backups leave it. |
 | **`ncruces/go-sqlite3` with its Adiantum VFS** | Chosen. It covers the write-ahead log too. 60,000 inserts took 0.19 s, and a scan of them 14 ms. |
 
+The binary grew from 42 to 55 MB, mostly by SQLite; a test keeps it out of the phones' library.
+
 The VFS can derive its key from a passphrase, but without a salt, and again for each connection (0.4 s). So the key derives from an ordinary
 role key file, which has a salt, and whose passphrase `key encrypt` changes. Adiantum is deterministic and does not authenticate: two
 snapshots show which pages changed, and a damaged page is noticed only if SQLite cannot parse it. A backup therefore carries that key's signature.
@@ -102,3 +104,26 @@ and a row by its household. A submission is compared with the latest request, so
 
 **Imports.** A register file with one bad row is refused whole. `registrar enrol` answers line by line, but it keeps nothing; here a half-imported
 file would leave the registrar to work out which half. What only the ledger can refuse is listed afterwards.
+
+## Checks, and wrong guesses
+
+The browser test plays the week with 60,000 households against three validators. It kills the console with `SIGKILL` while the progress bar shows a
+partly paid run, and later kills it again and serves a restored backup. The auditor's verified balances then show each of 60,001 accounts paid once. With
+the default block size the whole run fits one block, so there was no middle to kill in; the test uses 64 KiB blocks. [The guide](../docs/console.md#speed) has the times.
+
+- Every page was expected to answer within a second. The staff's pages do, by a factor of six. An approver's review of a correction does not, because it waits for a
+  current block before it says what is paid; showing an older block would be faster and could be false. A register upload does not either: it verifies 59,500 signatures
+  before it accepts the file.
+- The first approver's page showed the file's notes, which the console supplies, beside the notes that it derives itself. A faulty console could have
+  added "0 rows changed". They are now signed with the prefix "according to the console".
+- A page shows only its latest job, so a later check hid a failed submission, and with it the only button that retried it. An approved request now has its own.
+- The commands' refusal of a repeated payout names four flags, and it is the error that a finance officer meets most. It has a type now, and the console words it.
+  Rarer refusals still name flags.
+- A restored backup showed "not paid yet" for rows that were paid since. The console now reads every incomplete payout at its start.
+
+## Not built
+
+- The pages are in English only.
+- A payout that the commands have run is not listed, and the console names no field workers as payers.
+- There is no second factor for signing in, and the log has no protection against whoever holds the records' passphrase.
+- No independent tool has validated the OpenAPI description. The test's client is driven by that description, and checks every response against it.

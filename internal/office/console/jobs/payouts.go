@@ -39,6 +39,11 @@ func (a *attempt) runPayout(ctx context.Context) error {
 // copyPayout stores the rows of the payout with id as a current block has them, and returns the run that pays them.
 // fileRows, if not nil, are those of an approval that has just executed; only they have row numbers and references.
 func (a *attempt) copyPayout(ctx context.Context, id int64, fileRows []payout.Row) (run office.PayoutRun, err error) {
+	if err := a.session.Client.WaitForCurrentBlock(ctx); err != nil {
+		return run, err
+	}
+	a.copyTurn <- struct{}{}
+	defer func() { <-a.copyTurn }()
 	var stored records.Payout
 	var storedRows []records.Row
 	err = a.store.View(ctx, func(tx *records.Tx) (err error) {

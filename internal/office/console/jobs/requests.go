@@ -36,7 +36,7 @@ func (a *attempt) checkRequest(ctx context.Context) error {
 	}
 	request.State, request.Message = records.RequestWaiting, ""
 	if refusal != nil {
-		request.State, request.Message = records.RequestDraft, refusal.Error()
+		request.State, request.Message = records.RequestDraft, describeError(refusal)
 	}
 	return a.store.Update(ctx, func(tx *records.Tx) error { return tx.UpdateRequest(request) })
 }
@@ -65,9 +65,7 @@ func (a *attempt) submitRequest(ctx context.Context) error {
 			return errors.Join(tx.SetClaimOutcomes(request.SettlementID, proposal.Outputs, result.Outcomes), tx.UpdateRequest(request))
 		})
 	}
-	if remarks := errors.Join(append(result.Rejections, result.Warnings...)...); remarks != nil {
-		request.Message = remarks.Error()
-	}
+	request.Message = describeError(errors.Join(append(result.Rejections, result.Warnings...)...))
 	if len(result.Rejections) > 0 && !result.IsPartial {
 		request.State = records.RequestRejected
 	} else if request.PayoutID != 0 {

@@ -56,6 +56,8 @@ type Runner struct {
 	Config
 	store   *records.Store
 	wakeups chan struct{}
+	// copyTurn admits one copyPayout at a time, which bounds the memory of many checks.
+	copyTurn chan struct{}
 
 	mutex   sync.Mutex
 	running map[int64]Progress // by job ID
@@ -64,7 +66,9 @@ type Runner struct {
 // NewRunner returns a runner for store. It stops any interrupted unfreeze. The records may be an old backup, so it queues
 // a check of the office's account and of each payout that they show as incomplete.
 func NewRunner(ctx context.Context, config Config, store *records.Store) (*Runner, error) {
-	runner := &Runner{Config: config, store: store, wakeups: make(chan struct{}, 1), running: make(map[int64]Progress)}
+	runner := &Runner{
+		Config: config, store: store, wakeups: make(chan struct{}, 1), copyTurn: make(chan struct{}, 1), running: make(map[int64]Progress),
+	}
 	return runner, store.Update(ctx, func(tx *records.Tx) error {
 		payouts, err := tx.ListPayouts()
 		for _, record := range payouts {
@@ -129,7 +133,7 @@ func (r *Runner) startJobs(ctx context.Context, group *sync.WaitGroup) error {
 func (r *Runner) attemptJob(ctx context.Context, job records.Job) {
 	state, message := records.JobDone, ""
 	if err := r.executeJob(ctx, job); err != nil {
-		state, message = records.JobFailed, err.Error()
+		state, message = records.JobFailed, describeError(err)
 		isTransient := errors.Is(err, api.ErrUnavailable) || errors.Is(err, api.ErrNotCurrent) || errors.Is(err, office.ErrUnconfirmed)
 		// An unfreeze that is signed again could lift a freeze which its user has not seen.
 		if isTransient && job.Kind != records.JobUnfreeze {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/ncruces/go-sqlite3"
 	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
 
@@ -31,6 +32,8 @@ const (
 func (h *Household) listFields() []any {
 	return []any{&h.ID, &h.Reference, &h.Name, &h.Account, &h.FrozenBy, &h.CheckedAt}
 }
+
+func (h *Household) buildSearchText() string { return foldText(h.Reference + " " + h.Name) }
 
 func foldText(text string) string {
 	return cases.Fold().String(norm.NFKC.String(strings.Join(strings.Fields(text), " ")))
@@ -69,6 +72,16 @@ func (t *Tx) SetFrozen(household Household) error {
 	return t.execute(`UPDATE households SET frozen_by = ?, checked_at = ? WHERE id = ?`, household.FrozenBy, household.CheckedAt, household.ID)
 }
 
+// RenameHousehold stores the Reference and the Name of household.
+func (t *Tx) RenameHousehold(household Household) error {
+	err := t.execute(`UPDATE households SET reference = ?, normalized_reference = ?, name = ?, search_text = ? WHERE id = ?`,
+		household.Reference, payout.NormalizeReference(household.Reference), household.Name, household.buildSearchText(), household.ID)
+	if errors.Is(err, sqlite3.CONSTRAINT_UNIQUE) {
+		return fmt.Errorf("another household has the reference %s", household.Reference)
+	}
+	return err
+}
+
 // SaveHouseholds adds the households that are new, and sets the ID of each. A known reference must come with the
 // same name and, if any, account. The result holds the reason for refusing a household at its index.
 func (t *Tx) SaveHouseholds(households []*Household) (refusals map[int]error, _ error) {
@@ -82,7 +95,7 @@ func (t *Tx) SaveHouseholds(households []*Household) (refusals map[int]error, _ 
 	refusals = make(map[int]error)
 	for index, household := range households {
 		normalized := payout.NormalizeReference(household.Reference)
-		if _, err := insert.Exec(household.Reference, normalized, household.Name, foldText(household.Reference+" "+household.Name), household.Account); err != nil {
+		if _, err := insert.Exec(household.Reference, normalized, household.Name, household.buildSearchText(), household.Account); err != nil {
 			return nil, err
 		}
 		var stored Household

@@ -17,7 +17,6 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"github.com/ncruces/go-sqlite3"
 	"github.com/ncruces/go-sqlite3/driver"
@@ -121,8 +120,8 @@ func (s *Store) deriveDatabaseKey() string {
 
 func formatURI(path string) (string, error) {
 	path, err := filepath.Abs(path)
-	uri := url.URL{Scheme: "file", Path: "/" + strings.TrimPrefix(filepath.ToSlash(path), "/"), RawQuery: "vfs=adiantum"}
-	return uri.String(), err
+	// The VFS takes the path as it is, so a Windows drive letter must not follow a slash.
+	return "file:" + url.PathEscape(path) + "?vfs=adiantum", err
 }
 
 // Close closes the database.

@@ -1,6 +1,7 @@
 package web
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -103,13 +104,32 @@ func (c *call) retryJob() error {
 	})
 }
 
+// resubmitRequest submits an approved request again, also after other jobs have followed the one that failed.
+func (c *call) resubmitRequest() error {
+	return c.startJob(func(tx *records.Tx) (int64, error) {
+		request, err := c.getOwnRequest(tx)
+		if err := cmp.Or(err, request.RequireState(records.RequestApproved)); err != nil {
+			return 0, err
+		}
+		id, err := tx.AddJob(request.Subject, records.JobSubmitRequest, request.ID)
+		return id, errors.Join(err, c.logEvent(tx, "submitted again", request.Title))
+	})
+}
+
+// getOwnRequest returns the request in the path, if the user may change its subject.
+func (c *call) getOwnRequest(tx *records.Tx) (records.Request, error) {
+	request, err := tx.GetRequest(c.getID())
+	if err == nil && !c.canAct(request.Subject) {
+		err = errForbidden
+	}
+	return request, err
+}
+
 func (c *call) withdrawRequest() error {
 	var request records.Request
 	err := c.update(func(tx *records.Tx) (err error) {
-		if request, err = tx.GetRequest(c.getID()); err != nil {
+		if request, err = c.getOwnRequest(tx); err != nil {
 			return err
-		} else if !c.canAct(request.Subject) {
-			return errForbidden
 		}
 		job, err := tx.GetLatestJob(request.Subject)
 		withdrawable := []records.RequestState{records.RequestDraft, records.RequestWaiting}

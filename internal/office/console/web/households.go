@@ -1,6 +1,7 @@
 package web
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -76,6 +77,22 @@ func (c *call) showHousehold() error {
 		return err
 	}
 	return c.render("household", data)
+}
+
+func (c *call) renameHousehold() error {
+	renamed := records.Household{ID: c.getID(), Reference: c.getField("reference"), Name: c.getField("name")}
+	err := c.update(func(tx *records.Tx) error {
+		household, err := tx.GetHousehold(renamed.ID)
+		if err := cmp.Or(err, checkHousehold(&renamed)); err != nil {
+			return err
+		}
+		change := fmt.Sprintf("%s, %q, to %s, %q", formatHousehold(household), household.Name, formatHousehold(renamed), renamed.Name)
+		return errors.Join(tx.RenameHousehold(renamed), c.logEvent(tx, "changed", change))
+	})
+	if err != nil {
+		return err
+	}
+	return c.redirect(string(records.FormatHouseholdSubject(renamed.ID)))
 }
 
 // startHouseholdJob logs action, calls prepare if it is not nil, and adds a job of kind for the household in the path.

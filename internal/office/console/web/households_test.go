@@ -133,6 +133,10 @@ func TestEachLookupIsLogged(t *testing.T) {
 		}
 		s.requirePage("registrar", "/households/3", "Family 2")
 		s.requirePage("auditor", "/log?text=H-2", "registrar opened household H-2").requireAbsent("H-1")
+		s.requireRefusal("another household has", "registrar", "/households/3", "reference", "h-1", "name", "Omar")
+		s.submitForm("registrar", "/households/3", "reference", "H-7", "name", "Omar")
+		s.sendRequest("registrar", http.MethodPost, "/households", "text", "omar").require(http.StatusOK, "Omar H-7 100202")
+		s.requirePage("auditor", "/log", `changed household H-2, "Family 2", to household H-7, "Omar"`)
 		s.sendRequest("registrar", http.MethodGet, "/households/4").require(http.StatusNotFound)
 	})
 }

@@ -93,6 +93,7 @@ func listRoutes() []route {
 		{"GET /households/new", registrar, (*call).showEnrolment},
 		{"POST /households/new", registrar, (*call).enrolHousehold},
 		{"GET /households/{id}", registrar, (*call).showHousehold},
+		{"POST /households/{id}", registrar, (*call).renameHousehold},
 		{"POST /households/{id}/check", registrar, (*call).checkHousehold},
 		{"POST /households/{id}/freeze", registrar, (*call).freezeHousehold},
 		{"POST /households/{id}/unfreeze", registrar, (*call).unfreezeHousehold},
@@ -106,6 +107,7 @@ func listRoutes() []route {
 		// These also need the role of their subject.
 		{"GET /jobs/{id}", finance | registrar | auditor, (*call).showJob},
 		{"POST /jobs/{id}/retry", finance | registrar, (*call).retryJob},
+		{"POST /requests/{id}/submit", finance | registrar, (*call).resubmitRequest},
 		{"POST /requests/{id}/withdraw", finance | registrar, (*call).withdrawRequest},
 
 		{"GET /users", administrator, (*call).showUsers},
