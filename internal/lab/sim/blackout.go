@@ -50,7 +50,7 @@ func (sim *simulation) scheduleBlackout() {
 	sim.countEvent("incident: blackout")
 	nodes := slices.Clone(sim.nodes)
 	sim.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-	absent := sim.takeStake(nodes, pickElement[uint64](sim.random, 10, 19, 19, 24, 32))
+	absent := sim.takeStake(nodes, pickElement[uint64](sim.random, 10, 19, 19, 24, 24, 32))
 	returning := nodes[len(absent):]
 	unknownShare := pickElement(sim.random, 0, 0, 0.1, 0.5)
 	for _, n := range nodes {
@@ -134,11 +134,13 @@ func (sim *simulation) scheduleRollbacks(absent, returning []*node) {
 }
 
 // mayOverlook reports whether a supermajority may rightly resume without the blocks of holder: that is down, the wait
-// for it is over, and disks that pass as originals were rolled back in over 7/15 of the stake.
+// for it is over, originals with over 4/5 of the stake run, and disks that pass as originals were rolled back in over 7/15.
 func (sim *simulation) mayOverlook(holder *node) bool {
 	if sim.scenario.incident != incidentBlackout || holder.replica != nil || sim.now < powerReturnTime+supermajorityWait {
 		return false
 	}
 	restored := slices.DeleteFunc(slices.Clone(sim.nodes), func(n *node) bool { return !n.hasReplacedDisk })
-	return 15*sim.sumOriginalStake(restored) > 7*sim.scenario.rosters[0].TotalStake()
+	running := slices.DeleteFunc(slices.Clone(sim.nodes), func(n *node) bool { return n.replica == nil })
+	totalStake := sim.scenario.rosters[0].TotalStake()
+	return 5*sim.sumOriginalStake(running) > 4*totalStake && 15*sim.sumOriginalStake(restored) > 7*totalStake
 }
