@@ -1,9 +1,6 @@
 package summary
 
-import (
-	"fmt"
-	"slices"
-)
+import "fmt"
 
 // haltSlotCount is the number of slots without a block from which the chain counts as halted.
 const haltSlotCount = 3
@@ -14,11 +11,12 @@ type Halt struct {
 	LastBlockMs int64 `json:"last_block_ms"`
 	// HealedMs is when the last fault was undone during the halt, or LastBlockMs if none was.
 	HealedMs int64 `json:"healed_ms"`
-	// FirstBlockMs is the time from HealedMs to the next commit, or nil without one.
+	// FirstBlockMs is the time from HealedMs to the next commit, or nil without one. A block that another follows within
+	// one sample is not observed, and the time is then that of the latter.
 	FirstBlockMs *int64 `json:"first_block_after_healing_ms"`
-	// FurtherBlockCount is the number of blocks after that one until every payment that was offered before it had an
+	// FurtherBlockCount is the number of blocks after the first one until every payment that was offered before it had an
 	// outcome, or nil if one never had.
-	FurtherBlockCount *int `json:"further_blocks_until_outcomes"`
+	FurtherBlockCount *uint64 `json:"further_blocks_until_outcomes"`
 }
 
 func (h Halt) String() string {
@@ -52,25 +50,31 @@ func (input *Input) summarizeHalts() []Halt {
 			}
 		}
 		if len(later) > 0 {
-			halt.FirstBlockMs, halt.FurtherBlockCount = new(endMs-halt.HealedMs), input.countBlocksUntilOutcomes(endMs, later[1:])
+			halt.FirstBlockMs = new(endMs - halt.HealedMs)
+			if height, hasOutcomes := input.findLastOutcomeHeight(endMs, later); hasOutcomes {
+				halt.FurtherBlockCount = new(height - block.Height - 1)
+			}
 		}
 		halts = append(halts, halt)
 	}
 	return halts
 }
 
-// countBlocksUntilOutcomes returns how many of blocks were proposed before the last outcome of the payments offered
-// before endMs, or nil if one of those has none.
-func (input *Input) countBlocksUntilOutcomes(endMs int64, blocks []Block) *int {
+// findLastOutcomeHeight returns the last of blocks, or else the first, that was proposed before the last outcome of the
+// payments offered before endMs. It reports whether all of those have one.
+func (input *Input) findLastOutcomeHeight(endMs int64, blocks []Block) (height uint64, hasOutcomes bool) {
 	var lastOutcomeMs int64
 	for _, payment := range selectWindow(input.Payments, 0, endMs) {
 		if payment.FinalMs == nil {
-			return nil
+			return 0, false
 		}
 		lastOutcomeMs = max(lastOutcomeMs, *payment.FinalMs)
 	}
-	if index := slices.IndexFunc(blocks, func(block Block) bool { return block.ProposedMs > lastOutcomeMs }); index >= 0 {
-		return &index
+	height = blocks[0].Height
+	for _, block := range blocks {
+		if block.ProposedMs <= lastOutcomeMs {
+			height = block.Height
+		}
 	}
-	return new(len(blocks))
+	return height, true
 }

@@ -3,6 +3,7 @@ package summary
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -88,8 +89,8 @@ func TestHaltIsMeasuredFromTheLastUndoneFault(t *testing.T) {
 	input := buildInput()
 	input.Scenario.Faults = []scenario.Fault{{At: 10, Count: 1, Duration: 20}, {At: 10, Count: 3, Duration: 4, Stagger: 2}, {At: 35, Count: 1}}
 	input.Blocks = nil
-	for _, committedMs := range []int64{3000, 43_000, 53_000, 63_000, 73_000} {
-		input.Blocks = append(input.Blocks, Block{ProposedMs: committedMs - 500, CommittedMs: committedMs})
+	for height, committedMs := range []int64{3000, 43_000, 53_000, 63_000, 73_000} {
+		input.Blocks = append(input.Blocks, Block{Height: uint64(height), ProposedMs: committedMs - 500, CommittedMs: committedMs})
 	}
 	const prefix = "[halt after 3 s, healed at 30 s: "
 	requireHalts := func(expected string) {
@@ -100,8 +101,10 @@ func TestHaltIsMeasuredFromTheLastUndoneFault(t *testing.T) {
 	}
 	input.Payments[200].FinalMs = new(int64(64_000))
 	requireHalts(prefix + "first block 13.0 s later, every outcome within 2 more blocks]")
+	input.Blocks = slices.Delete(input.Blocks, 1, 2)
+	requireHalts(prefix + "first block 23.0 s later, every outcome within 2 more blocks]")
 	input.Payments[200].FinalMs = nil
-	requireHalts(prefix + "first block 13.0 s later, and some payments never had an outcome]")
+	requireHalts(prefix + "first block 23.0 s later, and some payments never had an outcome]")
 	input.Blocks = input.Blocks[:1]
 	requireHalts(prefix + "no further block]")
 }
