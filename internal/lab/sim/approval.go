@@ -9,6 +9,7 @@ func (sim *simulation) approveRestart(n *node) {
 		if !sim.admitApproval(n) {
 			return nil
 		}
+		sim.hasApprovals = true
 		// A refusal is no failure, and a disk error ends the next call.
 		approve := n.replica.ApproveRestart
 		if n.rollback == nil && sim.healedAt != 0 {

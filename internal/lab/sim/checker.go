@@ -135,7 +135,9 @@ func (c *checker) appendBlock(n *node, commit replica.Commit) {
 		})
 	}
 	if commit.Directory.Roster.RestartHeight == header.Height {
-		sim.countEvent("restart: blocks")
+		if sim.countEvent("restart: blocks"); !sim.hasApprovals {
+			sim.reportViolation(ViolationRestart, "block %d is a restart block, and no approval is in force", header.Height)
+		}
 	} else if commit.Proof.Certificate.Round >= chain.RestartRound {
 		sim.countEvent("restart: pending blocks")
 	}

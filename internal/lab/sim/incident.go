@@ -111,7 +111,7 @@ func (sim *simulation) abandonRestart() {
 		for _, n := range affected {
 			sim.returnDisk(n)
 		}
-		sim.mayHalt = false
+		sim.mayHalt, sim.hasApprovals = false, false
 	})
 }
 

@@ -28,6 +28,7 @@ const (
 	ViolationLock          ViolationKind = "lock"           // an honest validator prevoted against its lock
 	ViolationStaleVote     ViolationKind = "stale-vote"     // a vote at a height that the validator's disk has forgotten
 	ViolationRollback      ViolationKind = "rollback"       // a restored disk was accepted although its validator could have known better
+	ViolationRestart       ViolationKind = "restart"        // a restart block, although no operator's approval is in force
 	ViolationLedger        ViolationKind = "ledger"         // the state differs from the reference model, or a transaction ran twice
 	ViolationDirectory     ViolationKind = "directory"      // the adversary alone removed an honest validator from the live set
 	ViolationDurability    ViolationKind = "durability"     // an intact disk lost or changed a block
@@ -102,6 +103,8 @@ type simulation struct {
 	mayHalt bool
 	// hasOperators means that operators approve a restart if the chain halts in the liveness phase.
 	hasOperators bool
+	// hasApprovals means that an operator has approved a restart, and that it has not been abandoned.
+	hasApprovals bool
 	// hasUndetectedRollback means that a validator has accepted a restored disk, or its operator has approved a restart on one.
 	hasUndetectedRollback bool
 	// exceedsFaultBudget means that such validators and the Byzantine ones hold a third of the stake at some height.

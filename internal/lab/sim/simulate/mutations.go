@@ -87,7 +87,7 @@ var mutations = []mutation{
 	{"later roster is not looked up", sim.ViolationRollback, []sourceEdit{
 		{"internal/consensus/replica/links.go", "if r.err != nil {", "if true {"},
 	}},
-	{"claims lead into a restart round", sim.ViolationLiveness, []sourceEdit{
+	{"claims lead into a restart round", sim.ViolationRestart, []sourceEdit{
 		{"internal/consensus/replica/height.go", "h.updateRestartClaims(); !h.guard.mayRestart()", "h.updateRestartClaims(); false"},
 	}},
 	{"prevoted block is not stored", sim.ViolationLiveness, []sourceEdit{
