@@ -17,14 +17,14 @@ func (p *testPhone) payList(key string) {
 	p.n.Require(err)
 }
 
-func (p *testPhone) expectLatestListError(order Order, rowCount int, isIncomplete bool) *LatestListError {
+func (p *testPhone) expectLatestListError(order Order, rowCount int, isIncomplete bool) LatestListError {
 	p.n.t.Helper()
 	_, err := p.enter((*Client).Pay, order)
 	refusal, isRefused := errors.AsType[*LatestListError](err)
 	if !isRefused || !errors.Is(err, ErrRepeatsLatestList) || refusal.RowCount != rowCount || refusal.IsIncomplete != isIncomplete {
 		p.n.t.Fatalf("Pay gave %#v, expected a LatestListError with RowCount %d and IsIncomplete %v", err, rowCount, isIncomplete)
 	}
-	return refusal
+	return *refusal
 }
 
 func TestListUnderANewKeyIsRefusedUntilTheUserSaysWhichCaseItIs(t *testing.T) {

@@ -78,7 +78,7 @@ func (w *wallet) prepareAttempt(order Order, isRetry bool) (existing *orderbook.
 		}
 	case !isSame && !isRetry:
 		err = ErrKeyReused
-	case isSame && existing.HasPendingRow(), !isRetry && !(existing.IsFinal() && existing.HasForgottenRow()):
+	case isSame && existing.HasPendingRow(), !isRetry && (!existing.IsFinal() || !existing.HasForgottenRow()):
 		return existing, nil, nil
 	default:
 		err = cmp.Or(w.prepareSuccessor(added, existing, isRetry), w.checkQueue(order))

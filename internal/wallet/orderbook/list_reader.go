@@ -132,7 +132,7 @@ func (r *ListReader) addRow(row Row) {
 	rows := r.List.Rows
 	index := slices.IndexFunc(rows, func(later Row) bool { return later.GetOutput() == row.GetOutput() && later.Offset == row.Offset })
 	if index < 0 {
-		r.List.Rows = append(rows, row)
+		r.List.Rows = append(r.List.Rows, row)
 	} else if row.MayBePaid() {
 		rows[index] = row
 	}
