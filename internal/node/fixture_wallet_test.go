@@ -42,8 +42,10 @@ func TestWalletOfAReleaseKeepsItsListsAndRetries(t *testing.T) {
 	if pending, err := session.Client.GetPayment("pending-list"); err != nil || pending.Status.IsFinal() || len(pending.Rows) != 2 {
 		t.Errorf("pending list = %+v, %v; expected two rows without an outcome", pending, err)
 	}
-	if order, err := session.PrepareRetry("partial", ""); err != nil || !slices.Equal(order.Outputs, []ledger.Output{{Recipient: 5000, Amount: 2_25}}) {
-		t.Errorf("retry = %+v, %v; expected the rejected row", order, err)
+	retried, err := session.Client.Retry(client.Order{Key: "partial"})
+	open := slices.DeleteFunc(retried.Rows, func(row client.Row) bool { return row.Status.IsFinal() })
+	if err != nil || len(open) != 1 || open[0].Output != (client.Output{Recipient: client.AccountFromIndex(5000), Amount: 2_25}) {
+		t.Errorf("the retry has the open rows %+v, %v; expected only the rejected row", open, err)
 	}
 }
 
