@@ -107,9 +107,7 @@ func (m *accountModel) checkLedger() {
 				t.Fatalf("%s has paid %d to %d, which is more than any of its files", debt.key, totals[row.Recipient], row.Recipient)
 			}
 			for _, earlier := range earlierRows {
-				// The ledger records these two as the payout's own row, and not as a refusal.
-				isPayoutRepeat := earlier.outcome == ledger.OutcomeAlreadyPaid || earlier.outcome == ledger.OutcomePaidOtherAmount
-				isRefusal := earlier.outcome.IsFirstExecution() && !isPayoutRepeat ||
+				isRefusal := earlier.outcome.IsFirstExecution() ||
 					earlier.outcome == ledger.OutcomeCancelled || earlier.outcome == ledger.OutcomeRejectedBefore
 				if earlier.overlaps(row, debt.isList) && (earlier.outcome == ledger.OutcomeConfirmed || isRefusal && earlier.entryIndex >= debt.retryCount) {
 					t.Fatalf("%s has paid %+v after %+v", debt.key, row, earlier)

@@ -37,7 +37,7 @@ func (e *executor) executeOrders() {
 				outcome = e.executeRow(row.Output, listedPayouts)
 			}
 			if e.outcomes = append(e.outcomes, outcome); !row.isConflicting && !isForgotten {
-				e.recordedRows = append(e.recordedRows, e.applyOutcome(row.orderRow, outcome))
+				e.recordOutcome(row.orderRow, outcome)
 			}
 		}
 		if len(e.recordedRows) > 0 {
@@ -49,17 +49,19 @@ func (e *executor) executeOrders() {
 	}
 }
 
-// applyOutcome returns the record of row. What a payout has already paid the recipient counts as paid under the row's ID.
-func (e *executor) applyOutcome(row orderRow, outcome ledger.Outcome) orderRow {
-	switch outcome {
+// recordOutcome adds row to recordedRows. What a payout has already paid the recipient counts as paid under the row's ID.
+func (e *executor) recordOutcome(row orderRow, outcome ledger.Outcome) {
+	switch row.state = rowRejected; outcome {
 	case ledger.OutcomeConfirmed:
 		row.state = rowPaid
-	case ledger.OutcomeAlreadyPaid, ledger.OutcomePaidOtherAmount:
-		row.state, row.offset, row.Amount = rowPaid, 0, e.editor.GetPayout(e.contents.Payout).GetRow(row.Recipient).Amount
 	case ledger.OutcomeCancelled:
 		row.state = rowCancelled
-	default:
-		row.state = rowRejected
+	case ledger.OutcomeAlreadyPaid, ledger.OutcomePaidOtherAmount:
+		paid := row
+		paid.state, paid.offset, paid.Amount = rowPaid, 0, e.editor.GetPayout(e.contents.Payout).GetRow(row.Recipient).Amount
+		if e.recordedRows = append(e.recordedRows, paid); paid.overlaps(&row) {
+			return
+		}
 	}
-	return row
+	e.recordedRows = append(e.recordedRows, row)
 }

@@ -151,6 +151,9 @@ func TestListIDCoversPayoutAndOwnMoney(t *testing.T) {
 	f.requireOrder(newList(1, 1, 10, 2, 20, 3, 30, 4, 5).withPayout("week"), paidBefore, paidNow, ledger.OutcomeAlreadyPaid, ledger.OutcomePaidOtherAmount)
 	f.requireOrder(newList(1, 1, 10, 2, 20, 3, 30, 4, 5).withAfter(3), paidBefore, paidBefore, paidBefore, conflicting)
 	f.requireOrder(newList(1, 4, 4), paidBefore)
+	// The payout's refusal of a recipient's second row is final too.
+	f.requireOrder(newList(3, 4, 4, 4, 4).withPayout("week"), ledger.OutcomeAlreadyPaid, ledger.OutcomeAlreadyPaid)
+	f.requireOrder(newList(3, 4, 4, 4, 4), paidBefore, rejectedBefore)
 }
 
 func TestLedgerRemembersItsLatestEntriesAndSaysWhatItForgot(t *testing.T) {
