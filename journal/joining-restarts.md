@@ -1,0 +1,35 @@
+# Validators join a partly approved restart
+
+## Problem
+
+After a blackout of 24 real validators, one was late, and 12 operators approved a restart. The last member returned, every disk was confirmed, and the chain stayed halted:
+the approvers had saved a restart round, the others abstained for them, and neither side was a quorum.
+
+## Options
+
+Compared on paper; only the last was built.
+
+| option | why not |
+|---|---|
+| Approvers return to the ordinary rounds | A signing state never moves back. They may have voted in a restart round, and a lock is only safe in ascending rounds |
+| Everybody follows a third of claims | A third of wiped validators would complete a restart alone, under the assumption that nobody lies, which only their own operators had accepted. It also misses 20% of approvers beside 15% of missing members |
+| Join whenever a height with any claim is slow | One faulty member turns each slow height into a restart block |
+| **Join if the trusted validators are a quorum, and those left in the ordinary rounds are none** | |
+
+The last is exactly the condition under which the chain would run without the approvals. Its quorum needs no stale or attested disk, so it adds no assumption. It costs one flag in `Status`,
+which counts only at its own height: right after a restart block, every peer's last claim is that it is diverted. Joining gives the approval that a saved restart round already gave, so the signer has no new state.
+
+The 5 s before it let concurrent approvals finish, and let a growing set of confirmed validators pass two-thirds without a needless restart block.
+
+## Small networks
+
+`TestApprovalSurvivesPowerLossAndStopsVotes` requires a halt after two of four approve and all restart, which joining would end. Fault tests stay as they are, so below 20 members an approval that was
+read from the disk recruits nobody. Approvals of running processes do, at every size. The rest is `TestKnownIssueSavedApprovalsOfASmallRosterAreNotJoined`.
+Deleting `Signer.MayBeJoined` fixes it, and needs that test to expect blocks.
+
+A faulty member that claims to vote and does not can keep the others from joining, if they need its stake. The operators then complete the approval, as before.
+
+## What it changed in the simulator
+
+The mutation "claims lead into a restart round" was no longer detected, in about ten minutes of seeds: joining now ends the halt that it caused. What remains of that bug is a restart block that nobody
+wants, so the simulator has a new property, `restart`. It finds the mutation at seed 128.
