@@ -39,8 +39,10 @@ func (n *testNetwork) approveDuringHalt(approvers ...*testNode) {
 }
 
 func TestLateMemberEndsAHaltAfterPartialApprovals(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct{ memberCount, approverCount int }{{4, 2}, {7, 3}, {20, 10}, {20, 13}} {
 		t.Run(fmt.Sprintf("%d_of_%d", test.approverCount, test.memberCount), func(t *testing.T) {
+			t.Parallel()
 			n := startOriginals(t, test.memberCount)
 			n.forbidLowerRounds()
 			n.runBlackout(n.nodes[1:]...)
@@ -54,6 +56,7 @@ func TestLateMemberEndsAHaltAfterPartialApprovals(t *testing.T) {
 
 // Of the 17 that return, the approvers are under a third of the stake, and the others are no quorum.
 func TestSupermajorityJoinsAMinorityOfApprovers(t *testing.T) {
+	t.Parallel()
 	n := startOriginals(t, 20)
 	n.forbidLowerRounds()
 	n.runBlackout(n.nodes[:15]...)
@@ -65,6 +68,7 @@ func TestSupermajorityJoinsAMinorityOfApprovers(t *testing.T) {
 }
 
 func TestSavedApprovalsAreJoinedAfterAnotherBlackout(t *testing.T) {
+	t.Parallel()
 	n := startOriginals(t, 20)
 	n.forbidLowerRounds()
 	n.runBlackout(n.nodes[:15]...)
@@ -76,6 +80,7 @@ func TestSavedApprovalsAreJoinedAfterAnotherBlackout(t *testing.T) {
 }
 
 func TestKnownIssueSavedApprovalsOfASmallRosterAreNotJoined(t *testing.T) {
+	t.Parallel()
 	n := startOriginals(t, 7)
 	n.runBlackout(n.nodes[1:]...)
 	n.approveDuringHalt(n.nodes[1:4]...)
@@ -90,6 +95,7 @@ func TestKnownIssueSavedApprovalsOfASmallRosterAreNotJoined(t *testing.T) {
 }
 
 func TestJoiningKeepsABlockThatNobodySaved(t *testing.T) {
+	t.Parallel()
 	n := startWithoutCollectors(t, 20)
 	n.runLoadedBlocks(2)
 	certified := n.certifyWithoutCommit(n.nodes[0].store.roster.Occupied())
@@ -102,6 +108,7 @@ func TestJoiningKeepsABlockThatNobodySaved(t *testing.T) {
 }
 
 func TestNobodyJoinsARestartThatTheOrdinaryRoundsDoNotNeed(t *testing.T) {
+	t.Parallel()
 	n := startOriginals(t, 20)
 	n.runBlackout(n.nodes[1:]...)
 	n.approveDuringHalt(n.nodes[1:7]...)
@@ -112,6 +119,7 @@ func TestNobodyJoinsARestartThatTheOrdinaryRoundsDoNotNeed(t *testing.T) {
 
 // The trusted validators are no quorum, so the restart would need the weaker assumptions of one with stale approvers.
 func TestNobodyJoinsARestartThatNeedsStaleApprovers(t *testing.T) {
+	t.Parallel()
 	n := startOriginals(t, 20)
 	n.haltByWiping(n.nodes[:7]...)
 	n.approveRestart(n.nodes[:13]...)
@@ -119,12 +127,14 @@ func TestNobodyJoinsARestartThatNeedsStaleApprovers(t *testing.T) {
 }
 
 func TestNobodyJoinsAnUpgrade(t *testing.T) {
+	t.Parallel()
 	n := startNetwork(t, 20, func(n *testNetwork) { n.genesis.Format = chain.Format3 })
 	n.approveDuringHalt(n.nodes[:13]...)
 }
 
 // Without validator 0, the other 16 are no supermajority.
 func TestAttestationEndsWithItsProcessAndMakesNoOriginal(t *testing.T) {
+	t.Parallel()
 	n := startOriginals(t, 20)
 	moved := n.nodes[0]
 	moved.isCopy = true

@@ -55,6 +55,7 @@ func (n *testNetwork) requireBlockAfterTheWait() {
 }
 
 func TestSupermajorityResumesAfterItsWait(t *testing.T) {
+	t.Parallel()
 	n := startOriginals(t, 20)
 	n.runBlackout(n.nodes[:16]...)
 	n.requireNoVotesBeyondTheWait()
@@ -75,6 +76,7 @@ func TestSupermajorityResumesAfterItsWait(t *testing.T) {
 }
 
 func TestLastMemberEndsTheWaitOfASupermajority(t *testing.T) {
+	t.Parallel()
 	n := startOriginals(t, 20)
 	n.runBlackout(n.nodes[:19]...)
 	n.requireNoVotesFor(2 * slotLength)
@@ -83,6 +85,7 @@ func TestLastMemberEndsTheWaitOfASupermajority(t *testing.T) {
 }
 
 func TestSmallRosterWaitsForEveryMember(t *testing.T) {
+	t.Parallel()
 	n := startOriginals(t, signer.MinSupermajorityMembers-1)
 	n.runBlackout(n.nodes[1:]...)
 	n.requireNoVotesBeyondTheWait()
@@ -90,12 +93,14 @@ func TestSmallRosterWaitsForEveryMember(t *testing.T) {
 
 // 17 of 20 return, and validator 0 is needed for the supermajority.
 func TestOnlyOriginalsCountTowardsASupermajority(t *testing.T) {
+	t.Parallel()
 	for name, change := range map[string]func(*testNode){
 		"unknown_identity": func(node *testNode) { node.isCheckedOriginal = false },
 		"known_copy":       func(node *testNode) { node.isCopy = true },
 		"stale":            func(node *testNode) { node.fs = vfs.NewMemory() },
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			n := startOriginals(t, 20)
 			n.runBlackout()
 			change(n.nodes[0])
@@ -109,6 +114,7 @@ func TestOnlyOriginalsCountTowardsASupermajority(t *testing.T) {
 }
 
 func TestDisksOfUnknownIdentityResumeWithEveryMember(t *testing.T) {
+	t.Parallel()
 	n := startNetwork(t, 20)
 	n.runBlocks(2)
 	n.runBlackout(n.nodes[1:]...)
@@ -119,6 +125,7 @@ func TestDisksOfUnknownIdentityResumeWithEveryMember(t *testing.T) {
 
 // A quarter keeps running, on disks of unknown identity. That is no trusted third.
 func TestTrustedDisksCountTowardsASupermajority(t *testing.T) {
+	t.Parallel()
 	n := startOriginals(t, 20)
 	for _, node := range n.nodes[5:] {
 		node.stop()
@@ -133,6 +140,7 @@ func TestTrustedDisksCountTowardsASupermajority(t *testing.T) {
 }
 
 func TestRebootsDuringAShutdownNeedNoOperator(t *testing.T) {
+	t.Parallel()
 	n := startOriginals(t, 20)
 	n.deliveries, n.filter = nil, func(_, _ chain.ValidatorID, _ protocol.Message) bool { return false }
 	for index, node := range n.nodes {
@@ -146,6 +154,7 @@ func TestRebootsDuringAShutdownNeedNoOperator(t *testing.T) {
 }
 
 func TestFalseHeightDoesNotBlockASupermajority(t *testing.T) {
+	t.Parallel()
 	n := startOriginals(t, 20)
 	n.filter = func(from, _ chain.ValidatorID, message protocol.Message) bool {
 		if reply, isReply := message.(*protocol.ProbeReply); isReply && from == 0 {
@@ -160,6 +169,7 @@ func TestFalseHeightDoesNotBlockASupermajority(t *testing.T) {
 // Of a stake of 300, the signers of the last blocks hold 201, and a supermajority needs 241, so the two share 142, or 47.3%.
 // Signers with 141 return to volume snapshots, and signers with 59 stay down. One more signer has the stake 1.
 func TestRevertingABlockNeedsRollbacksInSevenFifteenthsOfTheStake(t *testing.T) {
+	t.Parallel()
 	stakes := slices.Concat([]uint64{1}, slices.Repeat([]uint64{17}, 8), []uint64{5}, []uint64{15, 15, 15, 14}, []uint64{17, 17, 17, 16, 16, 16})
 	for name, test := range map[string]struct {
 		isRolledBack, isIntact, isRemembered, isReverted bool
@@ -170,6 +180,7 @@ func TestRevertingABlockNeedsRollbacksInSevenFifteenthsOfTheStake(t *testing.T) 
 		"142_and_a_witness_near_the_end": {isRolledBack: true, isRemembered: true},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			n := startOriginals(t, len(stakes), func(n *testNetwork) {
 				for index, stake := range stakes {
 					n.genesis.Members[index].Stake = stake
@@ -205,6 +216,7 @@ func TestRevertingABlockNeedsRollbacksInSevenFifteenthsOfTheStake(t *testing.T) 
 
 // The schedule is that of TestKnownIssueValidatorThatMovesDuringAHaltConfirmsNoDisk, in a roster of 20.
 func TestValidatorsThatMoveDuringAHaltNeedOnlyASupermajority(t *testing.T) {
+	t.Parallel()
 	n := startOriginals(t, 20)
 	for _, node := range n.nodes[9:] {
 		node.stop()
