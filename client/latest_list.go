@@ -47,7 +47,15 @@ type readingState struct {
 // prepareNewKey completes added, whose key the wallet has not used.
 func (w *wallet) prepareNewKey(added *attempt, order Order, isRetry bool) error {
 	w.book.PrepareFirstAttempt(added.Order, order.IsRepeat)
-	if !added.IsList || order.IsRepeat {
+	if !added.IsList {
+		return nil
+	}
+	for _, other := range w.listOrders() {
+		if bytes.Equal(other.ID, added.ID) { // It continues an earlier wallet's list with this key.
+			return w.prepareSuccessor(added, other, isRetry)
+		}
+	}
+	if order.IsRepeat {
 		return nil
 	}
 	own, latest, isIncomplete := w.history.findLatestList(w.book.Orders), new(orderbook.Order), false

@@ -91,6 +91,22 @@ func TestInterruptedListIsFinishedOrRepeatedUnderAnotherKey(t *testing.T) {
 	}
 }
 
+func TestFirstKeyOfAContinuedListIsNoSecondPayment(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		n.connectPhone(0, lossless).payAndConfirm("week", buildList(2, 5)...)
+		phone, first := n.restoreFromPhrase(0), Order{Key: "week", Outputs: buildList(3, 5), IsRepeat: true}
+		_, err := phone.enter((*Client).Pay, Order{Key: "random", Outputs: first.Outputs, ContinuesLatestList: true})
+		n.Require(err)
+		_, err = phone.Pay(first)
+		n.expectError(err, ErrPaymentOpen)
+		phone.waitForStatus("random", StatusConfirmed, settleTimeout)
+		n.expectRows(phone.settle((*Client).Pay, first), slices.Repeat([]string{"confirmed/already_paid"}, 3)...)
+		if n.ExpectSpent(0, 15); len(phone.ListPayments()) != 1 {
+			n.t.Errorf("the payments are %+v, expected one", phone.ListPayments())
+		}
+	})
+}
+
 // The lost phone's last parts are signed and never arrive. The restored wallet pays one of their rows under another key.
 func TestSignedPartsOfTheLostPhoneDoNotPayAfterATakeover(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {

@@ -32,6 +32,7 @@ payments, moved into the library, and the takeover, the reading of the latest li
 - **The confirmation of new keys reached back.** An old key that was entered before the first statement got its `Since` at that statement, by when the user had confirmed. The random test paid it twice after about 100 cases.
 - **Two packets depended on the previous reply.** A takeover was signed behind a payment that was still in flight, unless the payment's reply had come. And a void transaction delayed its whole order, and not only
   its rows. A test with twin wallets, of which one gets each reply late, found both; the second took 521 cases.
+- **One wallet had two orders with one ID**, after it had continued a list and then got that list's first key. Merged into one transaction, a row conflicted with its twin. The first key now renames the order back.
 - **A call can still depend on a reply.** A list that is entered between a packet and its reply waits for a proof or not, and `IsRepeat` ends a reading one packet sooner or later. Neither repeats a transaction. The twin test leaves those calls out.
 - **The ledger does not record a payout's "already paid" as a refusal of another interval.** A recipient's second row under a payout is rejected, and a copy could pay it later from own money. The random test found that twice in about 1,500 cases.
 
