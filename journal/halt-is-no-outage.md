@@ -59,3 +59,15 @@ and three quarters of the backlog lost a slot. It now compares with the last hea
 ## What remains
 
 A wallet that is opened during a halt, and connects only after the first block, has no header from before the halt. It counts the time since `Open` as its own outage.
+
+## Privacy
+
+| row of the audit | before | now |
+|---|---|---|
+| The four outages of entries (`--only outage`) | | The same output as 406d9f0. That simulation does not run the wallet or the search. |
+| First guess right after 10, 20 and 40 payments, 90% carried, offline for 400 s at a time | 0.1%, 0.1%, 0.0% | 0.0%, 0.0%, 0.0% |
+| The same after 40, if carried payments were marked | 1.7% | 1.0% |
+| AUC of paying or idle: healthy, dead middles, halt, dead entry | 0.495, 0.501, 0.492, 0.500 | 0.494, 0.501, 0.489, 0.516 |
+
+The last three rows are single runs on real sockets, on a saturated machine, so the manual keeps its figures. The carried run lost its last 120 s of load to a stall of the phones' process, and 880 accounts reached 40 payments.
+A stall also fell on the dead entry, whose AUC has a standard error of at least 0.007. When 1,000 phones were throttled to 1% of their time for 70 s, both versions recovered within two slots.

@@ -26,7 +26,7 @@ and a large datagram follows a response.
 | 406d9f0 | 16.2, 18.8 | 15.2, 17.4 | 6.0, 6.8 | 9,500 |
 | Now | 1.21, 1.62 | 1.18, 1.30 | 1.27, 1.37 | 835 |
 
-Six of 168 phones on 4G exceeded 1.5 in the first minute. A probe beside the first lost packet causes that: the pair is sent ten times within one second, before the phone can know of the outage.
+Six of 168 phones on 4G exceeded 1.5 in the first minute. A probe beside the first lost packet causes that: the pair is sent ten times within one second, before the phone can know of the outage. In a second run it was four of 426 phones, at most 1.81 times.
 
 Failover is unchanged. With two neighbouring entries dead (`-run FailoverBudget -failover-phones 100`), 0 of 732 phones lost a second slot, against 2 of 746 before.
 The bound of 60 slots for each faulty entry held for 300 seeds of `RandomFaulty`.

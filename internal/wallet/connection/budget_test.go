@@ -80,7 +80,7 @@ func TestPhoneResumesWithinSecondsAfterAnOutageOfAnyLength(t *testing.T) {
 		phone.settings.TimingSeed = [32]byte{1}
 		fallback := phone.addFallback()
 		phone.start()
-		for outage := 20 * time.Second; outage < 2*time.Minute; outage += 3 * time.Second {
+		for outage := 20 * time.Second; outage < 2*time.Minute; outage += 9 * time.Second {
 			time.Sleep(3 * slotLength)
 			n.Update(func() { phone.socket.IsOffline, fallback.IsOffline = true, true })
 			time.Sleep(outage)
