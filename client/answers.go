@@ -89,8 +89,9 @@ func (w *wallet) applyAndCommit(packet uint64, apply func() error) error {
 		return w.failure
 	}
 	w.freezeQuery(packet)
-	before := w.getBalance()
+	before, query := w.getBalance(), w.planQuery().query
 	err := apply()
+	w.noteQueryProgress(packet, query)
 	if commitErr := w.commit(); commitErr != nil {
 		return commitErr
 	}

@@ -62,7 +62,7 @@ func newConnection(config *Config, w *wallet, records map[string][]byte) (*conne
 		Network: config.Network.shared, DeviceKey: credentials.DeviceKey, Token: credentials.Token,
 		Directory: directory, Rosters: rosters, Listen: config.Listen,
 		ListenFallback: config.ListenFallback, PrepareTime: config.PrepareTime, TimingSeed: config.timingSeed,
-		OnPacketReport: config.OnPacketReport,
+		OnPacketReport: config.OnPacketReport, GuardKey: deriveGuardKey(credentials.AccountSeed),
 	}, connectedWallet{w})
 	if errors.Is(err, connection.ErrInvalidDirectory) {
 		return nil, fmt.Errorf("%w: %w", ErrStoreCorrupt, err)

@@ -106,6 +106,9 @@ func (l *modelLedger) GetNetworkTime() time.Time {
 }
 func (l *modelLedger) GetFirstSessionTime() time.Time { return time.Time{} }
 func (l *modelLedger) GetWorkingSince() time.Time     { return time.Time{} }
+func (l *modelLedger) RouteToGuard(uint64)            {}
+func (l *modelLedger) RecordQueryProgress(uint64)     {}
+func (l *modelLedger) ResetGuard(uint64)              {}
 
 // modelWallet is one store, and its wallet while that is open.
 type modelWallet struct {

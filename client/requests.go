@@ -81,6 +81,7 @@ func (w *wallet) buildRequest() (request []byte) {
 		})
 	}
 	isQuery := len(items) == 0 && planned.query != nil
+	w.routeQuery(planned.query, isQuery)
 	if isQuery {
 		request = w.encodeQuery(planned.query, isHalted)
 	} else if len(items) > 0 {

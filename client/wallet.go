@@ -66,7 +66,7 @@ type wallet struct {
 	isNotifying      bool
 }
 
-// link is what the wallet reads of its connection.
+// link is what the wallet uses of its connection.
 type link interface {
 	FindHeader(height uint64) (chain.BlockProof, []chain.Transition, bool)
 	HoldHeader(id connection.HeaderID) error
@@ -79,6 +79,9 @@ type link interface {
 	GetFirstSessionTime() time.Time
 	GetWorkingSince() time.Time
 	CountSlotsWithoutBlock() uint64
+	RouteToGuard(number uint64)
+	RecordQueryProgress(number uint64)
+	ResetGuard(number uint64)
 }
 
 // unlock releases the mutex, and starts the goroutine of the queued callbacks unless it is running. A callback never

@@ -80,6 +80,8 @@ type Validator struct {
 	AcceptMessage func(from chain.ValidatorID, data []byte) bool
 	AcceptFrame   func(session *phonelink.Session, frame []byte) bool
 	RewriteFrame  func(session *phonelink.Session, frame []byte) []byte
+	// RewriteAnswer, if set, follows Network.RewriteAnswer for the answers of this exit.
+	RewriteAnswer func(request ledger.Request, answer []byte) []byte
 	// HandshakeProof, if not nil, replaces the latest proof in handshake responses.
 	HandshakeProof *chain.BlockProof
 	// With OmitsHandshakeProof, handshake responses have no proof.
@@ -262,7 +264,8 @@ func (n *Network) startValidator(id chain.ValidatorID) {
 		})
 	}
 	validator.Mixer = mix.New(mix.Config{
-		Genesis: genesis, Clock: clock, UplinkBitsPerSecond: 20e6, Answer: n.answerRequests,
+		Genesis: genesis, Clock: clock, UplinkBitsPerSecond: 20e6,
+		Answer: func(encoded [][]byte) [][]byte { return n.answerRequests(validator, encoded) },
 		Scheme: n.Chain.Scheme, Signer: n.Chain.GetValidator(genesis.Members[id].Name).VoteKey,
 		SendAt: sendAt, SendBundle: func(to chain.ValidatorID, data []byte) { sendAt(time.Now(), to, data) },
 		ListPhones: func() (phones []mix.Phone) {
@@ -360,7 +363,7 @@ func (n *Network) publishState(id chain.ValidatorID) {
 	validator.Mixer.SetChainState(&mix.ChainState{Proof: proof, Directory: n.Chain.Directory, Self: id, Keys: keys})
 }
 
-func (n *Network) answerRequests(encoded [][]byte) [][]byte {
+func (n *Network) answerRequests(exit *Validator, encoded [][]byte) [][]byte {
 	requests := make([]ledger.Request, len(encoded))
 	for index, data := range encoded {
 		requests[index], _ = ledger.DecodeRequest(data)
@@ -372,6 +375,9 @@ func (n *Network) answerRequests(encoded [][]byte) [][]byte {
 	for i := range answers {
 		if n.RewriteAnswer != nil {
 			answers[i] = n.RewriteAnswer(requests[i], answers[i])
+		}
+		if exit.RewriteAnswer != nil {
+			answers[i] = exit.RewriteAnswer(requests[i], answers[i])
 		}
 	}
 	return answers

@@ -69,6 +69,8 @@ type Config struct {
 	Network   *Network
 	DeviceKey [32]byte
 	Token     []byte
+	// GuardKey is the secret of the account that orders the exits for RouteToGuard.
+	GuardKey [32]byte
 	// Directory is the last argument of Wallet.SaveDirectory, or nil to start from genesis.
 	Directory []byte
 	// Rosters is nil or a list of the chain.Transition values since genesis. New verifies those that Directory lacks.

@@ -122,6 +122,7 @@ func New(config Config, wallet Wallet) (*Connection, error) {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidDirectory, err)
 	}
 	c.initializeEntries()
+	c.schedule.guard.selector.Key = config.GuardKey
 	c.schedule.probeCountdown = 1 + c.entries.random.IntN(route.MinProbeInterval)
 	c.schedule.leadFraction = c.entries.random.Float64()
 	return c, nil

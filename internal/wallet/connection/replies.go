@@ -21,8 +21,8 @@ type awaitedReply struct {
 	// session carried the packet.
 	session *session
 	// requestNumber is the wallet's number of the packet, or 0 for cover.
-	requestNumber                uint64
-	isProbe, isCheck, isAnswered bool
+	requestNumber                           uint64
+	isProbe, isCheck, isGuarded, isAnswered bool
 	// affectsExits is set for a payload packet, until schedule.exits has its reply.
 	affectsExits bool
 	trace        *packetTrace
@@ -67,6 +67,9 @@ func (c *Connection) recordUsableReplies() {
 		if hasHeader, _ := c.checkHeaders(awaited.slot, awaited.slot); hasHeader {
 			isAlwaysCover := awaited.isProbe || awaited.isCheck
 			c.schedule.exits.RecordReply(isAlwaysCover)
+			if awaited.requestNumber == 0 {
+				c.schedule.guard.selector.RecordCoverReply()
+			}
 			if awaited.affectsExits = false; !isAlwaysCover {
 				awaited.session.unansweredHeaderCount = 0
 			}
@@ -75,6 +78,7 @@ func (c *Connection) recordUsableReplies() {
 }
 
 func (c *Connection) expireReplies(now time.Time) {
+	c.recordGuardFailures(now)
 	c.recordUsableReplies()
 	c.reportTraces(now.Add(-c.getReplyTimeout()))
 	c.replies.awaited = slices.DeleteFunc(c.replies.awaited, func(awaited awaitedReply) bool {

@@ -30,6 +30,7 @@ type schedule struct {
 	nominalAt time.Time
 	next      *payloadPacket
 	exits     route.ExitSelector
+	guard     guardState
 	// probeCountdown is the number of payload packets before the next one with a probe.
 	probeCountdown int
 	// last is the latest payload packet of the slotted schedule, until the entry acknowledges it.
@@ -58,6 +59,9 @@ type payloadPacket struct {
 	hasProbe bool
 	// isCheck makes the packet cover without asking the wallet: see route.ExitSelector.
 	isCheck bool
+	// mayCheckGuard allows cover instead of a query for a suspected guard. Otherwise a probe or the draw of isCheck
+	// already makes half of the replies those to cover.
+	mayCheckGuard bool
 	// hasOverduePing is set once the phone has pinged for the frame of the slot before.
 	hasOverduePing bool
 	// buildLead is how long before sendAt the envelope is built. It is random, which
@@ -69,6 +73,9 @@ type payloadPacket struct {
 	isPreparing   bool
 	requestNumber uint64
 	request       []byte
+	// isGuarded is set if request may leave only in guardEnvelope.
+	isGuarded     bool
+	guardEnvelope *envelope
 	// frame is that of the last path.
 	frame      []byte
 	preparedAt time.Time
@@ -114,6 +121,7 @@ func (c *Connection) beginAnnouncement(now time.Time) bool {
 		return false
 	}
 	mayCheck := !packet.hasProbe && c.maySuspectExit()
+	packet.mayCheckGuard = !packet.hasProbe && (!mayCheck || !c.schedule.exits.IsPinned())
 	packet.isAnnounced, packet.isCheck = true, c.schedule.exits.BeginPacket(mayCheck, c.random.Rand)
 	return !packet.isCheck
 }
@@ -140,9 +148,11 @@ func (c *Connection) beginPreparation(now time.Time) *payloadPacket {
 // wallet treats the request like one that the network lost.
 func (c *Connection) prepareRequest(packet *payloadPacket) {
 	c.wallet.BuildRequest(packet.sendAt, func(number uint64, request []byte) {
+		guardEnvelope := c.buildGuardEnvelope(packet, number)
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		packet.requestNumber, packet.request = number, request
+		packet.isGuarded, packet.guardEnvelope = number == c.schedule.guard.queryNumber, guardEnvelope
 		if packet != c.schedule.next {
 			c.usage.LateRequests++
 		}
@@ -183,7 +193,7 @@ func (c *Connection) advanceSchedule(now time.Time) time.Time {
 
 func (c *Connection) sendPayload(now time.Time, packet *payloadPacket) {
 	c.refreshEnvelope(packet)
-	built := packet.envelope
+	built := c.selectEnvelope(packet)
 	if built == nil {
 		return
 	}
@@ -205,6 +215,7 @@ func (c *Connection) sendPayload(now time.Time, packet *payloadPacket) {
 		sent := outgoingOnion{path: path, kind: message.UplinkPayload, body: cover, isProbe: path == built.probe}
 		if !sent.isProbe {
 			sent.body, sent.requestNumber, sent.trace, sent.isCheck = body, packet.requestNumber, trace, packet.isCheck
+			sent.isGuarded = packet.isGuarded
 			trace.mixes.Set(chain.ValidatorID(path.Route.Middle.Node))
 			trace.mixes.Set(chain.ValidatorID(path.Route.Exit.Node))
 		}
@@ -230,9 +241,9 @@ type outgoingOnion struct {
 	kind message.UplinkKind
 	body []byte
 	// requestNumber is the wallet's number of the packet, or 0 for cover.
-	requestNumber    uint64
-	isProbe, isCheck bool
-	trace            *packetTrace // nil for a probe, loop or drop
+	requestNumber               uint64
+	isProbe, isCheck, isGuarded bool
+	trace                       *packetTrace // nil for a probe, loop or drop
 }
 
 // sendOnion sends one onion on the current session, awaits its reply, and returns its frame.
@@ -244,7 +255,7 @@ func (c *Connection) sendOnion(now time.Time, sent outgoingOnion, deadline time.
 		c.replies.awaited = append(c.replies.awaited, awaitedReply{
 			tag: uplink.Tag, keys: sent.path.GetReplyKeys(), session: c.entries.current, sentAt: now, slot: uint64(drawn.Slot),
 			requestNumber: sent.requestNumber, isProbe: sent.isProbe, trace: cmp.Or(sent.trace, new(packetTrace)),
-			isCheck: sent.isCheck, affectsExits: sent.kind == message.UplinkPayload,
+			isCheck: sent.isCheck, isGuarded: sent.isGuarded, affectsExits: sent.kind == message.UplinkPayload,
 		})
 	}
 	frame = uplink.Encode()

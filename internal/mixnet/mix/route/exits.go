@@ -27,10 +27,13 @@ type ExitSelector struct {
 	hasCoverReply   bool
 }
 
+// IsPinned reports whether the next packet keeps the exits of the previous one, or is a check.
+func (s *ExitSelector) IsPinned() bool { return s.unansweredCount >= MaxFreshExits && !s.hasCoverReply }
+
 // BeginPacket precedes each payload packet, and reports whether it is a check, which is cover on a fresh route. That
 // needs mayCheck.
 func (s *ExitSelector) BeginPacket(mayCheck bool, random *rand.Rand) (isCheck bool) {
-	if s.unansweredCount < MaxFreshExits || s.hasCoverReply {
+	if !s.IsPinned() {
 		s.exits, s.hasCoverReply = s.exits[:0], false
 	} else if mayCheck && random.IntN(2) == 0 {
 		return true

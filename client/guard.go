@@ -1,0 +1,45 @@
+package client
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"slices"
+
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/wallet/orderbook"
+)
+
+// A query names the account to its exit, so the wallet's own queries go to one guard exit (journal/guard-exit.md).
+
+// deriveGuardKey returns connection.Config.GuardKey, which is the same on every device with the account's key.
+func deriveGuardKey(accountSeed [32]byte) [32]byte {
+	hash := hmac.New(sha256.New, accountSeed[:])
+	hash.Write([]byte("mxl-guard"))
+	return [32]byte(hash.Sum(nil))
+}
+
+// routeQuery tells the link the route of the current packet, which holds planned if isSent. planned may be nil.
+func (w *wallet) routeQuery(planned *ledger.Query, isSent bool) {
+	if planned == nil {
+		w.link.ResetGuard(w.packets.last)
+	} else if isSent && !w.isQueryForOrders(planned) {
+		w.link.RouteToGuard(w.packets.last)
+	}
+}
+
+// isQueryForOrders reports whether a payment that the phone is sending may have caused query. Such a query takes the
+// payment's route, since a middle that saw the guard would learn that the phone is paying.
+func (w *wallet) isQueryForOrders(query *ledger.Query) bool {
+	isListPage := w.queries.scan == nil && w.canReadList() && query.End == w.listReader.Cursor
+	return query.Kind == ledger.QuerySent && !isListPage && slices.ContainsFunc(w.book.Orders, func(order *orderbook.Order) bool {
+		return order.IsSentByPhone() && !order.IsTakeover() && order.Status != orderbook.StatusHeld && !w.isDelayed(order)
+	})
+}
+
+// noteQueryProgress compares the planned query with before, the one from before the answer to packet. An answer that
+// verifies and leaves it unchanged, such as an old statement or one without its page, is of no more use than none.
+func (w *wallet) noteQueryProgress(packet uint64, before *ledger.Query) {
+	if after := w.planQuery().query; before != nil && (after == nil || after.Kind != before.Kind || after.End != before.End) {
+		w.link.RecordQueryProgress(packet)
+	}
+}

@@ -1,0 +1,101 @@
+package route
+
+import (
+	"bytes"
+	"crypto/hmac"
+	"crypto/sha256"
+	"slices"
+
+	"github.com/bilvana/mixledger/internal/chain"
+)
+
+// MaxGuardFailures is the number of failed queries after which a guard is suspected.
+const MaxGuardFailures = 3
+
+// GuardSelector selects the exit of a wallet's own queries, which name its account (journal/guard-exit.md).
+//
+// The guard is the first usable exit in an order that follows from Key, so every device of the account has the same one.
+// An entry that withholds replies must not move a query along that order. So a suspected guard is skipped only after a
+// reply to cover, and the caller sends as much cover as queries meanwhile, as for a pinned exit of ExitSelector.
+// Queries have increasing numbers.
+type GuardSelector struct {
+	// Key is a secret of the account.
+	Key [32]byte
+
+	skipped []chain.Key
+	// lastGuard is the link key of the latest result of SelectGuard.
+	lastGuard chain.Key
+	// failureCount queries have failed since the last progress or skip. Those up to lastNumber no longer count.
+	failureCount  int
+	lastNumber    uint64
+	hasCoverReply bool
+}
+
+// SelectGuard returns the guard for the query with number. It prefers a live exit that is not skipped, and starts the
+// order again if there is none.
+func (s *GuardSelector) SelectGuard(view *chain.View, number uint64) chain.ValidatorID {
+	if s.hasCoverReply {
+		s.Skip(s.lastGuard)
+		s.RecordProgress(number - 1)
+	}
+	guard := s.findGuard(view)
+	if linkKey := view.Roster.Members[guard].LinkKey; linkKey != s.lastGuard {
+		s.lastGuard = linkKey
+		s.RecordProgress(number - 1) // The failures were another exit's.
+	}
+	return guard
+}
+
+func (s *GuardSelector) findGuard(view *chain.View) chain.ValidatorID {
+	exits, mixes := view.Roster.Layer(chain.LayerExit), view.ListMixes()
+	if slices.ContainsFunc(exits, mixes.Has) {
+		exits = slices.DeleteFunc(slices.Clone(exits), func(id chain.ValidatorID) bool { return !mixes.Has(id) })
+	}
+	var guard chain.ValidatorID
+	var lowestRank []byte
+	for _, id := range exits {
+		linkKey := view.Roster.Members[id].LinkKey
+		rank := s.computeRank(linkKey)
+		if !slices.Contains(s.skipped, linkKey) && (lowestRank == nil || bytes.Compare(rank, lowestRank) < 0) {
+			guard, lowestRank = id, rank
+		}
+	}
+	if lowestRank == nil && len(s.skipped) > 0 {
+		s.skipped = nil
+		return s.findGuard(view)
+	}
+	return guard
+}
+
+func (s *GuardSelector) computeRank(linkKey chain.Key) []byte {
+	hash := hmac.New(sha256.New, s.Key[:])
+	hash.Write(linkKey[:])
+	return hash.Sum(nil)
+}
+
+// IsSuspected reports whether the guard will be skipped after a reply to cover.
+func (s *GuardSelector) IsSuspected() bool { return s.failureCount >= MaxGuardFailures }
+
+// RecordFailure notes that the query with number could have had its answer. RecordProgress revokes that.
+func (s *GuardSelector) RecordFailure(number uint64) {
+	if number > s.lastNumber {
+		s.failureCount, s.lastNumber = s.failureCount+1, number
+	}
+}
+
+// RecordProgress notes a verified answer to the request with number, after which the wallet has another query or none.
+func (s *GuardSelector) RecordProgress(number uint64) {
+	s.failureCount, s.lastNumber, s.hasCoverReply = 0, max(s.lastNumber, number), false
+}
+
+// RecordCoverReply notes a reply to cover whose slot's header has arrived too.
+func (s *GuardSelector) RecordCoverReply() { s.hasCoverReply = s.IsSuspected() }
+
+// Skip makes SelectGuard pass over the exit with linkKey until Reset.
+func (s *GuardSelector) Skip(linkKey chain.Key) { s.skipped = append(s.skipped, linkKey) }
+
+// Reset ends all skips. The wallet has no query at the request with number.
+func (s *GuardSelector) Reset(number uint64) {
+	s.skipped = nil
+	s.RecordProgress(number)
+}
