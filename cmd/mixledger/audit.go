@@ -14,6 +14,7 @@ import (
 	"github.com/bilvana/mixledger/internal/lab/audit/capture"
 	"github.com/bilvana/mixledger/internal/lab/audit/carrying"
 	"github.com/bilvana/mixledger/internal/lab/audit/history"
+	"github.com/bilvana/mixledger/internal/lab/audit/presence"
 )
 
 type auditCommand struct {
@@ -21,7 +22,7 @@ type auditCommand struct {
 	Out      string   `required:"" placeholder:"DIRECTORY" help:"Where to write audit.json and audit.html."`
 	Simulate bool     `help:"Also simulate long histories. It is implied if no run is given."`
 
-	Only         string `placeholder:"TEXT" group:"Simulation" help:"Simulate only the experiments whose \"schedule/condition\" contains this, such as slotted/healthy or slotted/carried."`
+	Only         string `placeholder:"TEXT" group:"Simulation" help:"Simulate only the experiments whose \"schedule/condition\" contains this, such as slotted/healthy, slotted/carried or slotted/presence."`
 	Phones       int    `default:"60000" group:"Simulation" help:"Number of phones."`
 	LayerSize    int    `default:"80" group:"Simulation" help:"Mixes in each layer."`
 	Transactions int    `default:"1000" group:"Simulation" help:"Length of each account's history."`
@@ -54,8 +55,8 @@ func (c *auditCommand) Run(ctx context.Context) error {
 	return nil
 }
 
-// carryingExperiment is the name that --only matches for the simulation of carried payments.
-const carryingExperiment = "slotted/carried"
+// The names that --only matches for the simulation of carried payments and for the model of rarely online phones.
+const carryingExperiment, presenceExperiment = "slotted/carried", "slotted/presence"
 
 // maxCarriedPayments bounds the histories of carried payments, each of which costs a draw for every phone.
 const maxCarriedPayments = 300
@@ -69,7 +70,9 @@ func (c *auditCommand) runSimulations(ctx context.Context, report *audit.Report)
 		return !strings.Contains(string(experiment.Schedule)+"/"+experiment.Condition.Name, c.Only)
 	})
 	includesCarrying, workerCount := strings.Contains(carryingExperiment, c.Only), runtime.GOMAXPROCS(0)
-	if len(experiments) == 0 && !includesCarrying {
+	if strings.Contains(presenceExperiment, c.Only) {
+		report.Presence = presence.Run(presence.Scale{Phones: c.Phones, LayerSize: c.LayerSize, Seed: c.Seed})
+	} else if len(experiments) == 0 && !includesCarrying {
 		return fmt.Errorf("--only %q matches no experiment", c.Only)
 	}
 	fmt.Fprintf(os.Stderr, "simulating on %d cores\n", workerCount)

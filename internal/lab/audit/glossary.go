@@ -18,6 +18,7 @@ var glossary = []term{
 	{"Frame", "A packet on the link between a phone and its entry."},
 	{"Lead", "How long before its slot a phone sends."},
 	{"Carried payment", "A payment that the seller's phone sends for the buyer."},
+	{"Guard", "The one exit to which a wallet sends its own queries, such as balance checks."},
 	{"Link observer", "Sees the time and size of every packet on every link."},
 	{"With the ledger", "Also knows each payment's account and block, as every validator does."},
 	{"Proposer", "The validator that builds a block. It also sees the exit of each payment."},

@@ -14,6 +14,7 @@ import (
 	"github.com/bilvana/mixledger/internal/lab/audit/capture"
 	"github.com/bilvana/mixledger/internal/lab/audit/carrying"
 	"github.com/bilvana/mixledger/internal/lab/audit/history"
+	"github.com/bilvana/mixledger/internal/lab/audit/presence"
 	"github.com/bilvana/mixledger/internal/lab/bench/record"
 )
 
@@ -28,6 +29,7 @@ type Report struct {
 	Captures []*capture.Report `json:"captures,omitempty"`
 	History  *history.Report   `json:"history,omitempty"`
 	Carrying []carrying.Curve  `json:"carrying,omitempty"`
+	Presence *presence.Report  `json:"presence,omitempty"`
 }
 
 // PrepareDirectory creates directory, and returns an error if Write could not store a report there.

@@ -11,6 +11,7 @@ import (
 	"github.com/bilvana/mixledger/internal/lab/audit/capture"
 	"github.com/bilvana/mixledger/internal/lab/audit/history"
 	"github.com/bilvana/mixledger/internal/lab/audit/posterior"
+	"github.com/bilvana/mixledger/internal/lab/audit/presence"
 	"github.com/bilvana/mixledger/internal/lab/bench/record"
 )
 
@@ -20,6 +21,9 @@ func TestReportIsWrittenAsJSONAndHTML(t *testing.T) {
 		Captures: []*capture.Report{{Phones: 100, Classifiers: []capture.Result{{Name: "paying or idle", AUC: 0.503}}}},
 		History: &history.Report{
 			Scale: history.Scale{Phones: 100}, Curves: []history.Curve{{Adversary: history.Adversary{Name: "a <b>"}, Points: points}},
+		},
+		Presence: &presence.Report{
+			Payments: []presence.PaymentResult{{IdentifiedAfter: 2, Carried: 0.94}}, Queries: []presence.QueryResult{{ChecksPerWeek: 7, Guard: 0.026}},
 		},
 	}
 	directory := filepath.Join(t.TempDir(), "audit")
@@ -38,6 +42,7 @@ func TestReportIsWrittenAsJSONAndHTML(t *testing.T) {
 	for _, expected := range []string{
 		`points="0.0,0.0 360.0,220.0 "`, `points="0.0,220.0 360.0,0.0 "`, "a &lt;b&gt;", `<td data-column="AUC">0.503</td>`,
 		"Identifies the phone after 10 payments.", "Cannot tell the two apart",
+		"after 2 direct payments, and 94.0% of the phones", `<td data-column="phone named">2.6%</td>`,
 	} {
 		if !strings.Contains(string(html), expected) {
 			t.Errorf("the page lacks %q", expected)

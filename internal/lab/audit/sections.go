@@ -22,6 +22,9 @@ func (r *Report) listSections() (sections []section) {
 	for _, report := range r.Captures {
 		sections = append(sections, describeCapture(report)...)
 	}
+	if r.Presence != nil {
+		sections = append(sections, describePresence(r.Presence)...)
+	}
 	sections = append(sections, describeCarrying(r.Carrying)...)
 	if r.History != nil {
 		sections = append(sections, describeHistory(r.History)...)

@@ -103,6 +103,9 @@ func (r *Report) listVerdicts() (verdicts []Verdict) {
 	for _, report := range r.Captures {
 		verdicts = append(verdicts, evaluateCapture(report)...)
 	}
+	if r.Presence != nil {
+		verdicts = append(verdicts, evaluatePresence(r.Presence)...)
+	}
 	if r.History != nil {
 		verdicts = append(verdicts, evaluateHistory(r.History)...)
 	}

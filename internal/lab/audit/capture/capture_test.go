@@ -100,7 +100,7 @@ func TestClassifierFindsLeakyVariantsAndNothingElse(t *testing.T) {
 		}
 	}
 	classify := func(c *Capture) float64 {
-		return crossValidate(c.samplePayments(c.countOffers(), c.listHealthySlots()))
+		return crossValidate(c.sampleActivity(c.countOffers(), c.countQueries(), c.listHealthySlots()))
 	}
 	// Most positive samples come from 100 busy phones, so chance moves the AUC by several hundredths.
 	if auc := classify(c); math.Abs(auc-0.5) > 0.1 {

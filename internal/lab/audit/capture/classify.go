@@ -6,8 +6,10 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/bilvana/mixledger/internal/lab/bench/scenario"
+	"github.com/bilvana/mixledger/internal/lab/bench/workload"
 )
 
 const (
@@ -52,8 +54,9 @@ func (c *Capture) RunClassifiers() (results []Result) {
 		standardError := math.Sqrt(float64(len(samples)+1) / (12 * float64(positives) * float64(negatives)))
 		results = append(results, Result{name, crossValidate(samples), standardError, positives, negatives})
 	}
-	offers, healthy := c.countOffers(), c.listHealthySlots()
-	classify("paying or idle", c.samplePayments(offers, healthy))
+	offers, queries, healthy := c.countOffers(), c.countQueries(), c.listHealthySlots()
+	classify("paying or idle", c.sampleActivity(offers, queries, healthy))
+	classify("querying or idle", c.sampleActivity(queries, offers, healthy))
 	for _, fault := range c.Scenario.Faults {
 		name := fmt.Sprintf("paying or idle, %s of %d at %v s", fault.Action, fault.Count, fault.At)
 		if fault.Layer != 0 {
@@ -64,7 +67,7 @@ func (c *Capture) RunClassifiers() (results []Result) {
 		for slot := max(first-1, 0); slot <= last; slot++ {
 			slots = append(slots, slot)
 		}
-		classify(name, c.samplePayments(offers, slots))
+		classify(name, c.sampleActivity(offers, queries, slots))
 	}
 	classify("busiest or idlest quarter, whole run", c.sampleHistories(offers))
 	classify("peak or normal load, counts, sizes and frame times", c.sampleLoad(healthy, frameTimes))
@@ -84,6 +87,18 @@ func (c *Capture) countOffers() [][]int {
 		}
 	}
 	return offers
+}
+
+// countQueries returns the number of balance checks by phone and slot.
+func (c *Capture) countQueries() [][]int {
+	queries, interval := make([][]int, len(c.Datagrams)), c.Parameters.BlockInterval
+	for phone := range queries {
+		queries[phone] = make([]int, c.countSlots())
+		for _, at := range workload.DrawQueryTimes(c.Scenario, phone, time.Duration(c.countSlots())*interval) {
+			queries[phone][at/interval]++
+		}
+	}
+	return queries
 }
 
 // getFaultSlots returns the first and the last slot of the load that fault overlaps.
@@ -108,25 +123,27 @@ func (c *Capture) listHealthySlots() (slots []int) {
 	return slots
 }
 
-// samplePayments takes equally many paying and idle phones from each slot, so that the time does not give the class
-// away. No phone is in both folds.
-func (c *Capture) samplePayments(offers [][]int, slots []int) (samples []sample) {
+// sampleActivity takes equally many phones with one of events and idle phones from each slot, so that the time does not
+// give the class away. An idle phone has none of otherEvents either. No phone is in both folds.
+func (c *Capture) sampleActivity(events, otherEvents [][]int, slots []int) (samples []sample) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for _, slot := range slots {
-		var paying, idle [2][]int // by fold
-		for _, phone := range random.Perm(len(offers)) {
-			counts := offers[phone]
-			if counts[slot] > 0 {
-				paying[phone%2] = append(paying[phone%2], phone)
-			} else if slices.Max(counts[max(slot-idleSlots, 0):min(slot+windowSlots-1, len(counts))]) == 0 {
+		isIdle := func(counts []int) bool {
+			return slices.Max(counts[max(slot-idleSlots, 0):min(slot+windowSlots-1, len(counts))]) == 0
+		}
+		var active, idle [2][]int // by fold
+		for _, phone := range random.Perm(len(events)) {
+			if events[phone][slot] > 0 {
+				active[phone%2] = append(active[phone%2], phone)
+			} else if isIdle(events[phone]) && isIdle(otherEvents[phone]) {
 				idle[phone%2] = append(idle[phone%2], phone)
 			}
 		}
 		first := len(samples)
-		for fold := range paying {
-			for index := range min(len(paying[fold]), len(idle[fold])) {
+		for fold := range active {
+			for index := range min(len(active[fold]), len(idle[fold])) {
 				samples = append(samples,
-					sample{c.describeWindow(paying[fold][index], slot-1, windowSlots, allTimes), true, fold},
+					sample{c.describeWindow(active[fold][index], slot-1, windowSlots, allTimes), true, fold},
 					sample{c.describeWindow(idle[fold][index], slot-1, windowSlots, allTimes), false, fold})
 			}
 		}

@@ -23,12 +23,13 @@ const (
 	eventGoOnline
 	eventRestart
 	eventOffer
+	eventQuery
 )
 
 type event struct {
 	at   time.Duration // from the start of the load
 	kind eventKind
-	// subject is a phone's account for an outage, and the index of the first row for an offer.
+	// subject is a phone's account for an outage or a query, and the index of the first row for an offer.
 	subject int
 }
 
@@ -47,6 +48,9 @@ func (w *worker) listEvents() []event {
 		// Every phone is online after the load, so that every payment can get its outcome.
 		for start, end := range workload.DrawOfflinePeriods(s, account, w.plan.LoadDuration) {
 			events = append(events, event{start, eventGoOffline, account}, event{end, eventGoOnline, account})
+		}
+		for _, at := range workload.DrawQueryTimes(s, account, w.plan.LoadDuration) {
+			events = append(events, event{at, eventQuery, account})
 		}
 	}
 	for i := range s.Faults {
@@ -133,6 +137,11 @@ func (w *worker) applyEvent(e event) error {
 	}
 	p := w.getPhone(e.subject)
 	switch e.kind {
+	case eventQuery:
+		if p.client == nil {
+			return nil
+		}
+		return p.client.RequestBalance()
 	case eventCrash:
 		p.crashCount++
 	case eventRestart:

@@ -62,6 +62,8 @@ type Phones struct {
 	LossBurstMs float64 `toml:"loss_burst_ms"`
 	// StoreCommitMs is the time that each commit of a phone's store takes.
 	StoreCommitMs float64 `toml:"store_commit_ms"`
+	// MeanQueryInterval is the mean time between one phone's balance checks, or 0 for none.
+	MeanQueryInterval Seconds `toml:"mean_query_interval_s"`
 }
 
 // HasChurn reports whether phones go offline during the run.

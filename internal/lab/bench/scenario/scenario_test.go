@@ -54,6 +54,7 @@ func TestParseNamesTheInvalidKey(t *testing.T) {
 		{"count = 7", "count = 7\nlink = 'home'\nlinks = { slow = 1 }", "both set"},
 		{"count = 10", "count = 10\nloss_burst_ms = -1", "phones.loss_burst_ms"},
 		{"count = 10", "count = 10\nstore_commit_ms = -1", "phones.store_commit_ms"},
+		{"count = 10", "count = 10\nmean_query_interval_s = -1", "phones.mean_query_interval_s"},
 		{"count = 10", "count = -1", "phones.count"},
 		{"2g = 0.5", "5g = 0.5", "5g"},
 		{"2g = 0.5", "2g = 0.2", "sum to 0.7"},

@@ -81,6 +81,9 @@ func (v *validation) checkPhones(phones Phones) {
 	v.requireRange("phones.clock_skew_s", float64(phones.ClockSkew), 0, 100*maxSeconds)
 	v.requireRange("phones.loss_burst_ms", phones.LossBurstMs, 0, 3600_000)
 	v.requireRange("phones.store_commit_ms", phones.StoreCommitMs, 0, 60_000)
+	if phones.MeanQueryInterval != 0 {
+		v.requireRange("phones.mean_query_interval_s", float64(phones.MeanQueryInterval), 1, maxSeconds)
+	}
 	v.checkShares("phones.links", phones.Links)
 }
 

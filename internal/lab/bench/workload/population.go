@@ -98,6 +98,20 @@ func DrawOfflinePeriods(s *scenario.Scenario, phone int, limit time.Duration) it
 	}
 }
 
+// DrawQueryTimes returns the times of a phone's balance checks, from the start of the load up to limit.
+func DrawQueryTimes(s *scenario.Scenario, phone int, limit time.Duration) (times []time.Duration) {
+	if s.Phones.MeanQueryInterval == 0 {
+		return nil
+	}
+	random := newStream(s.Seed, "queries", phone)
+	for at := time.Duration(0); ; {
+		if at += (s.Phones.MeanQueryInterval * scenario.Seconds(random.ExpFloat64())).Duration(); at >= limit {
+			return times
+		}
+		times = append(times, at)
+	}
+}
+
 // NoProposer is the proposer argument of DrawFaultTargets when the next proposer is unknown.
 const NoProposer = -1
 
