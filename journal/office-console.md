@@ -111,7 +111,7 @@ The browser test plays the week with 60,000 households against three validators.
 partly paid run, and later kills it again and serves a restored backup. The auditor's verified balances then show each of 60,001 accounts paid once. With
 the default block size the whole run fits one block, so there was no middle to kill in; the test uses 64 KiB blocks. [The guide](../docs/console.md#speed) has the times.
 
-- Every page was expected to answer within a second. The staff's pages do, by a factor of five, and a payout's upload usually does. An approver's review of a correction does not, because it waits for a
+- Every page was expected to answer within a second. The staff's pages do, by a factor of four or more, and a payout's upload usually does. An approver's review of a correction does not, because it waits for a
   current block before it says what is paid; showing an older block would be faster and could be false. A register upload does not either: it verifies 59,500 signatures
   before it accepts the file.
 - The first approver's page showed the file's notes, which the console supplies, beside the notes that it derives itself. A faulty console could have

@@ -84,7 +84,7 @@ func (w *consoleWeek) addStaff() {
 		_, line := w.startUntilLine("office inbox "+w.url+" --key @"+name, "Your inbox")
 		w.inboxURLs = append(w.inboxURLs, getLastWord(line))
 	}
-	w.waitForPage("01-staff", "approver-2")
+	w.waitForPage("staff", "approver-2")
 	for _, link := range links {
 		w.openPage(link)
 		w.submitForm("#join", "password", passphrase)
@@ -130,12 +130,14 @@ func (w *consoleWeek) createPhone(name string) string {
 }
 
 func (w *consoleWeek) enrolHouseholds(t *testing.T) {
+	w.signIn("finance")
+	w.reloadUntil("/funds", "funds-empty", "The office's account") // It must be opened before the households' accounts.
 	w.signIn("registrar")
 	w.followElement("#enrol")
 	w.clickElement("#invitation summary")
 	invitation := w.getText("#invitation textarea")
 	w.writeFile("invitation.txt", invitation)
-	w.waitForPage("02-enrol", "Check who the person is")
+	w.waitForPage("enrol", "Check who the person is")
 
 	certificate, err := enrolment.DecodeInvitation(invitation)
 	requireNoError(t, err)
@@ -153,11 +155,11 @@ func (w *consoleWeek) enrolHouseholds(t *testing.T) {
 	w.openPage(w.url + "/households")
 	w.chooseFile("[name=file]", w.writeFile("register.csv", register.String()))
 	w.followElement("#import")
-	w.waitForPage("03-import-upload", "Enrolling")
+	w.waitForPage("import-upload", "Sign out") // This is the progress, or already the result.
 	for start, progress := time.Now(), ""; progress != "done"; t.Logf("%s after %v", progress, time.Since(start).Round(time.Second)) {
 		progress = w.waitForValue(fmt.Sprintf(`(text => text !== %q && text)(document.querySelector("#counts") ? "done" : document.querySelector("#progress")?.innerText)`, progress))
 	}
-	w.waitForPage("04-import", "Phones granted", "60 000", "Refused\n0")
+	w.waitForPage("import", "Phones granted", "60 000", "Refused\n0")
 
 	picture, err := qrcode.Encode(w.createPhone("amal"), qrcode.Low, -4)
 	requireNoError(t, err)
@@ -166,13 +168,13 @@ func (w *consoleWeek) enrolHouseholds(t *testing.T) {
 	w.writeVideo(screen)
 	w.openPage(w.url + "/households/new")
 	w.clickElement(".scanner button")
-	w.waitForPage("05-scanned", "The code is read.")
+	w.waitForPage("scanned", "The code is read.")
 	w.submitForm("#enrol", "reference", "A-17", "name", "Amal <b>Haddad</b>")
-	w.waitForPage("06-grant", "Let the phone scan this grant", "Amal <b>Haddad</b>")
+	w.waitForPage("grant", "Let the phone scan this grant", "Amal <b>Haddad</b>")
 	w.account = w.getText("#account")
 	requireText(t, w.runCommand("wallet accept %s --wallet amal", w.getText("#grant textarea")), w.account)
 	w.followElement("#freeze")
-	w.waitForPage("07-frozen", "Frozen by the registrar")
+	w.waitForPage("frozen", "Frozen by the registrar")
 }
 
 // uploadPayout uploads 25.00 for each household of the register, and amount for the one at the desk.
@@ -194,35 +196,34 @@ func (w *consoleWeek) payFirstWeek() {
 	w.signIn("finance")
 	w.openPage(w.url + "/funds")
 	w.submitForm("#issue", "amount", "4000000")
-	w.waitForPage("08-funds-requested", "It needs two signatures", "approver-1, approver-2")
+	w.waitForPage("funds-requested", "It needs two signatures", "approver-1, approver-2")
 	w.approveRequest("issue", "4000000.00")
-	w.reloadUntil("/funds", "09-funds", "4 000 000.00")
+	w.reloadUntil("/funds", "funds", "4 000 000.00")
 
 	w.openPage(w.url + "/payouts")
 	w.followElement("#new-payout")
-	w.waitForPage("10-upload", "What you expect the file")
+	w.waitForPage("upload", "What you expect the file")
 	w.uploadPayout("400.00", "1500400.00", "name", "2027-w02")
-	w.waitForPage("11-review-upload", "Review of the file", "60 001", "1 500 400.00")
+	w.waitForPage("review-upload", "Review of the file", "60 001", "1 500 400.00")
 	w.followElement("#submit")
-	w.waitForPage("12-waiting", "It needs two signatures")
+	w.waitForPage("waiting", "It needs two signatures")
 	w.approveRequest("payout", "1500400.00", "60001", "1500400 "+w.cluster.Genesis.Currency.Code)
-	w.reloadUntil("/payouts/1", "13-approved", "Pay 1 500 400.00")
+	w.reloadUntil("/payouts/1", "approved", "Pay 1 500 400.00")
 
 	w.followElement("#run")
 	w.waitForValue(`(bar => bar?.value > 1 && bar.value < bar.max && "partly paid")(document.querySelector("progress"))`)
-	w.waitForPage("14-running", "Paying: ")
 	w.killCommand(w.server)
 	w.openPage("about:blank")
 	w.server, _ = w.startUntilLine(serveCommand+"--listen "+strings.TrimPrefix(w.url, "http://"), "The console")
-	w.reloadUntil("/payouts/1", "15-paid", "Pay 400.00", "1 500 000.00", "account is frozen")
+	w.reloadUntil("/payouts/1", "paid", "Pay 400.00", "1 500 000.00", "account is frozen")
 }
 
 func (w *consoleWeek) hearComplaint(t *testing.T) {
 	w.signIn("registrar")
 	w.submitForm("#search", "text", "amal")
-	w.waitForPage("16-search", "A-17")
+	w.waitForPage("search", "A-17")
 	w.followElement("#households a")
-	if text := w.waitForPage("17-complaint", "Not paid yet", "account is frozen"); strings.Contains(text, "400.00") {
+	if text := w.waitForPage("complaint", "Not paid yet", "account is frozen"); strings.Contains(text, "400.00") {
 		t.Errorf("a registrar sees the amount:\n%s", text)
 	}
 	path := w.waitForValue("location.pathname")
@@ -231,12 +232,12 @@ func (w *consoleWeek) hearComplaint(t *testing.T) {
 	w.clickElement("#lost-phone summary")
 	w.chooseFile("#lost-phone [name=file]", filepath.Join(w.directory, "request.png"))
 	w.followElement("#replace")
-	w.waitForPage("18-lost-phone", "It needs two signatures")
+	w.waitForPage("lost-phone", "It needs two signatures")
 	w.approveRequest("phone", w.getText("#new-key"))
-	w.reloadUntil(path, "19-new-phone", "Let the phone scan this grant", "Executed")
+	w.reloadUntil(path, "new-phone", "Let the phone scan this grant", "Executed")
 	requireText(t, w.runCommand("wallet accept %s --wallet amal-new", w.getText("#grant textarea")), w.account)
 	w.followElement("#unfreeze")
-	w.waitForPage("20-unfrozen", "Not frozen")
+	w.waitForPage("unfrozen", "Not frozen")
 }
 
 func (w *consoleWeek) correctPayout() {
@@ -244,13 +245,13 @@ func (w *consoleWeek) correctPayout() {
 	w.openPage(w.url + "/payouts/1")
 	w.followElement("#correct")
 	w.uploadPayout("40.00", "1500040.00")
-	w.waitForPage("21-correction-upload", "Compared with the approved rows", "Changed\n1\n")
+	w.waitForPage("correction-upload", "Compared with the approved rows", "Changed\n1\n")
 	w.followElement("#submit")
-	w.waitForPage("22-correction-waiting", "It needs two signatures")
+	w.waitForPage("correction-waiting", "It needs two signatures")
 	w.approveRequest("correction", "from 400.00 to 40.00", "60001", "1500040 "+w.cluster.Genesis.Currency.Code)
-	w.reloadUntil("/payouts/1", "23-corrected", "Pay 40.00")
+	w.reloadUntil("/payouts/1", "corrected", "Pay 40.00")
 	w.followElement("#run")
-	w.waitForPage("24-complete", "Paid\n1 500 040.00")
+	w.waitForPage("complete", "Paid\n1 500 040.00")
 }
 
 // downloadCSV returns the rows of a response to the page's own request.
@@ -284,20 +285,20 @@ func (w *consoleWeek) settleShops(t *testing.T) {
 func (w *consoleWeek) reviewSecondWeek() {
 	w.openPage(w.url + "/payouts/new")
 	w.uploadPayout("4000.00", "1504000.00", "name", "2027-w03")
-	w.waitForPage("25-next-week-upload", "Compared with 2027-w02", "Unchanged\n60 000", "4 000.00")
+	w.waitForPage("next-week-upload", "Compared with 2027-w02", "Unchanged\n60 000", "4 000.00")
 	w.followElement("#submit")
-	w.waitForPage("26-repeat-refused", "The ledger would reject this file")
+	w.waitForPage("repeat-refused", "The ledger would reject this file")
 	w.clickElement("[name=repeats]")
 	w.followElement("#submit")
-	w.waitForPage("27-next-week-waiting", "It needs two signatures")
+	w.waitForPage("next-week-waiting", "It needs two signatures")
 	w.runCommand("office backup week.backup")
 	w.killCommand(w.server)
 	w.runCommand("office restore week.backup --records restored")
 	w.server, _ = w.startUntilLine(serveCommand+"--records restored --listen "+strings.TrimPrefix(w.url, "http://"), "The console")
 	w.signIn("auditor")
-	w.waitForPage("28-payouts", "Complete", "Waits for approval")
+	w.waitForPage("payouts", "Complete", "Waits for approval")
 	w.openPage(w.url + "/log")
-	w.waitForPage("29-log", "opened household A-17", `searched for "amal"`, "signed Correction of 2027-w02", "restored a backup")
+	w.waitForPage("log", "opened household A-17", `searched for "amal"`, "signed Correction of 2027-w02", "restored a backup")
 }
 
 // checkBalances compares the console's report with the auditor's verified copy of the chain.

@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 )
@@ -21,9 +22,11 @@ func TestEndToEndLocalNetworkPrintsWhatWorks(t *testing.T) {
 	requireNoError(t, err)
 	requireNoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() }) // The test's context has interrupted it by then.
-	addresses := make(map[string]string)
+	addresses, script := make(map[string]string), ""
 	for scanner := bufio.NewScanner(output); scanner.Scan() && !strings.HasPrefix(scanner.Text(), "Press Ctrl-C"); {
-		if fields := strings.Fields(scanner.Text()); len(fields) == 2 {
+		if fields := strings.Fields(scanner.Text()); len(fields) > 0 && (fields[0] == "export" || fields[0] == "mixledger") {
+			script += scanner.Text() + "\n"
+		} else if len(fields) == 2 {
 			addresses[fields[0]] = fields[1]
 		}
 	}
@@ -46,4 +49,12 @@ func TestEndToEndLocalNetworkPrintsWhatWorks(t *testing.T) {
 		requireNoError(t, response.Body.Close())
 		requireText(t, string(page), expected)
 	}
+
+	shell := exec.CommandContext(t.Context(), "bash", "-ec", "trap 'kill $!; wait' EXIT\n"+script)
+	shell.Env = []string{"PATH=" + filepath.Dir(executable)}
+	result, err := shell.CombinedOutput()
+	if err != nil {
+		t.Fatalf("%s: %v\n%s", script, err, result)
+	}
+	requireText(t, string(result), "Paid", "12.50")
 }

@@ -10,7 +10,9 @@ import (
 )
 
 // remedyReplacer rewords the remedies that package office gives the users of commands.
-var remedyReplacer = strings.NewReplacer("repeat this command", "try again", "run mixledger office reverse-payout", "take its payment back")
+var remedyReplacer = strings.NewReplacer(
+	"repeat this command", "try again", "run mixledger office reverse-payout", "take its payment back", " of --repeats", ", which this repeats,",
+)
 
 // describeError returns the text that the console's users read for err, which may be nil.
 func describeError(err error) string {
