@@ -39,3 +39,4 @@ The bound of 60 slots for each faulty entry held for 300 seeds of `RandomFaulty`
 | Counting early retransmissions only up to the onions' share | 6% of the phones exceeded the limit, up to 2.2 times. |
 | Three polls per round for a phone without a session | With those over the fallback they took the whole budget, and a lookup waited for 138 s. |
 | Emptying the budget at each chunk of a lookup | Handshakes and further lookups then competed with the download on 2G, and it did not finish in two minutes. |
+| Emptying the budget once, at the first available entry | If those handshakes were lost, polls and lookups left no room for more. 55 of 60,000 phones did not connect, and 13 of 6,000 took 20 to 85 s after a blackout. Such handshakes are now outside the budget. |

@@ -32,6 +32,8 @@ const (
 	// priorityPoll is that of status requests over UDP, and of pings.
 	priorityPoll
 	priorityCount
+	// priorityExempt is that of a datagram to an entry that has just answered. It is outside the budget.
+	priorityExempt
 )
 
 // reservePercents is the share of the budget that each priority leaves to later polls, so that the phone always notices
@@ -50,21 +52,9 @@ type byteBudget struct {
 	expenses []expense // oldest first
 	// refusedAt is when each priority was last refused.
 	refusedAt [priorityCount]time.Time
-	// renewedSockets holds those over which a status response has emptied expenses. It is not authenticated, so that
-	// happens once for each.
-	renewedSockets socketSet
 }
 
 func (b *byteBudget) reset() { *b = byteBudget{expenses: b.expenses[:0]} }
-
-// renew empties the budget unless socket has renewed it since the last reset, and reports whether it did.
-func (b *byteBudget) renew(socket socketSet) bool {
-	if b.renewedSockets&socket != 0 {
-		return false
-	}
-	*b = byteBudget{expenses: b.expenses[:0], renewedSockets: b.renewedSockets | socket}
-	return true
-}
 
 // fits reports whether no window that includes now exceeds limit, if size bytes are sent now and reserve bytes per window
 // afterwards.
@@ -113,6 +103,10 @@ func (c *Connection) reachesNoEntry() bool {
 
 // sendDatagram sends data, unless the phone reaches no entry and its budget has no room at level.
 func (c *Connection) sendDatagram(to endpoint, data []byte, level priority) {
+	if level == priorityExempt {
+		c.transmit(to, data)
+		return
+	}
 	cost := udp.Datagram{Address: to.address, Data: data}.WireSize()
 	if level == priorityPoll && to.isFallback {
 		// The datagram leaves only if the validator accepts the connection.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/lab/phonenet"
+	"github.com/bilvana/mixledger/internal/transport/phonelink"
 )
 
 const ipv4HeaderSize = 28
@@ -94,6 +95,27 @@ func TestPhoneResumesWithinSecondsAfterAnOutageOfAnyLength(t *testing.T) {
 				n.t.Errorf("the phone took %v to resume after %v, expected at most %v", elapsed, outage, limit)
 			}
 		}
+	})
+}
+
+// An entry that all phones reach at once drops initiations that have queued.
+func TestLostHandshakesAfterABlackoutAreRepeatedPromptly(t *testing.T) {
+	runNetwork(t, 8, disableLoops, func(n *testNetwork) {
+		phone := n.connectPhone(0, lossless)
+		n.setDead(len(n.Validators), true)
+		time.Sleep(5 * time.Minute)
+		lostCount := 0
+		n.Update(func() {
+			phone.socket.Impair = func(isUplink bool, size int) (time.Duration, bool) {
+				if !isUplink || size != phonelink.InitiationSize {
+					return 0, false
+				}
+				lostCount++
+				return 0, lostCount <= 8
+			}
+		})
+		n.setDead(len(n.Validators), false)
+		n.WaitUntil("the phone is ready", 3*slotLength, func() bool { return phone.GetStatus().Ready })
 	})
 }
 

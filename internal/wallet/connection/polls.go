@@ -19,6 +19,9 @@ const (
 	// fallbackPollSlots separates the polls over the fallback of a phone whose session uses UDP, or whose
 	// polls over UDP are answered.
 	fallbackPollSlots = 4
+	// A status response is not authenticated, and a path may pass nothing larger. So after promptHandshakeCount
+	// handshakes with available entries, only one in handshakeSlots is outside the budget.
+	promptHandshakeCount, handshakeSlots = 12, 2
 )
 
 // The validators that polls go to, in turn.
@@ -35,6 +38,24 @@ type pollState struct {
 	fallbackPollAt               time.Time
 	// answeredSockets holds those over which any validator has answered a status request.
 	answeredSockets socketSet
+	// exemptions is indexed by socket.
+	exemptions [bothSockets]exemption
+}
+
+// exemption counts the handshakes that were sent outside the budget.
+type exemption struct {
+	count  int
+	lastAt time.Time
+}
+
+// takeExemption returns the priority of a handshake with an entry that says over socket that it is available.
+func (c *Connection) takeExemption(now time.Time, socket socketSet) priority {
+	used := &c.entries.exemptions[socket]
+	if used.count >= promptHandshakeCount && now.Sub(used.lastAt) < handshakeSlots*c.genesis.Parameters.BlockInterval {
+		return priorityHandshake
+	}
+	used.count, used.lastAt = used.count+1, now
+	return priorityExempt
 }
 
 func (c *Connection) isPolling() bool {
@@ -120,8 +141,14 @@ func (c *Connection) handlePollResponse(now time.Time, query statusQuery, status
 	if rank < 0 || !status.IsAvailable && !hasPolled && !c.isReplacingEntry() {
 		return
 	}
-	if status.IsAvailable && state.budget.renew(socket) && hasPolled && rank > 0 {
-		c.startHandshake(now, state.ranking[0], socket) // The phone keeps its entry if that has returned too.
+	level := priorityHandshake
+	if status.IsAvailable {
+		level = c.takeExemption(now, socket)
 	}
-	c.sendInitiations(now, state.ranking[rank], query.to)
+	if status.IsAvailable && state.exemptions[socket].count == 1 && hasPolled && rank > 0 {
+		// The phone keeps its entry if that has returned too.
+		address := c.lightClient.GetView().Roster.Members[state.ranking[0]].Address
+		c.sendInitiations(now, state.ranking[0], level, c.listEndpoints(address, false, socket)...)
+	}
+	c.sendInitiations(now, state.ranking[rank], level, query.to)
 }

@@ -157,7 +157,7 @@ func (c *Connection) selectBackups(now time.Time) (selected []chain.ValidatorID)
 // startHandshake repeats the pending attempt for entry, or starts one.
 func (c *Connection) startHandshake(now time.Time, entry chain.ValidatorID, sockets socketSet) {
 	member := &c.lightClient.GetView().Roster.Members[entry]
-	c.sendInitiations(now, entry, c.listEndpoints(member.Address, c.findAttempt(member.LinkKey) >= 0, sockets)...)
+	c.sendInitiations(now, entry, priorityHandshake, c.listEndpoints(member.Address, c.findAttempt(member.LinkKey) >= 0, sockets)...)
 }
 
 func (c *Connection) findAttempt(linkKey chain.Key) int {
@@ -165,7 +165,7 @@ func (c *Connection) findAttempt(linkKey chain.Key) int {
 }
 
 // sendInitiations is startHandshake for the given endpoints of entry.
-func (c *Connection) sendInitiations(now time.Time, entry chain.ValidatorID, endpoints ...endpoint) {
+func (c *Connection) sendInitiations(now time.Time, entry chain.ValidatorID, level priority, endpoints ...endpoint) {
 	state, member := &c.entries, &c.lightClient.GetView().Roster.Members[entry]
 	index := c.findAttempt(member.LinkKey)
 	if len(endpoints) == 0 {
@@ -192,7 +192,7 @@ func (c *Connection) sendInitiations(now time.Time, entry chain.ValidatorID, end
 	pending := state.attempts[index]
 	for _, to := range endpoints {
 		pending.endpoints = append(pending.endpoints, to)
-		c.sendDatagram(to, pending.BuildInitiation(now), priorityHandshake)
+		c.sendDatagram(to, pending.BuildInitiation(now), level)
 	}
 }
 
@@ -216,7 +216,7 @@ func (c *Connection) handleChallenge(now time.Time, data []byte) bool {
 		}
 		if to := pending.endpoints[phonelink.GetRepeatNumber(data)]; len(pending.endpoints) < phonelink.MaxRepeats {
 			pending.endpoints = append(pending.endpoints, to)
-			c.sendDatagram(to, pending.BuildInitiation(now), priorityHandshake)
+			c.sendDatagram(to, pending.BuildInitiation(now), priorityExempt)
 		}
 		return true
 	}
