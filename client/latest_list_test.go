@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 )
 
 // payList enters the same two rows under each key, and does not answer the question about the latest list.
@@ -363,7 +364,7 @@ func TestLostAnswersCauseNoFurtherCheckOfAList(t *testing.T) {
 			if readWallet(phone, func(w *wallet) bool { return w.book.NeedsHistory() }) {
 				n.t.Fatal("the list waits for the history, expected no wait after its check")
 			}
-			return phone.hasStatus("list", StatusConfirmed)
+			return readWallet(phone, func(w *wallet) bool { return w.history.byKey["list"].Status == orderbook.StatusConfirmed })
 		})
 	})
 }

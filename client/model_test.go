@@ -57,7 +57,7 @@ func init() { _, _ = flag.Set("rapid.checks", "25"), flag.Set("rapid.seed", "1")
 func TestOneActiveWallet(t *testing.T) {
 	t.Parallel()
 	network := newModelNetwork(t)
-	rapid.Check(t, func(t *rapid.T) {
+	checkModel(t, func(t *rapid.T) {
 		m := newAccountModel(t, network)
 		defer m.closeWallets()
 		m.historyLimit = rapid.SampledFrom([]int{10_000, 10_000, 5}).Draw(t, "history limit")
@@ -77,6 +77,12 @@ func TestOneActiveWallet(t *testing.T) {
 		})
 		m.finishAllWallets(t)
 	})
+}
+
+// checkModel runs each case in a synctest bubble, in which no timer of a wallet fires.
+func checkModel(t *testing.T, property func(*rapid.T)) {
+	t.Helper()
+	rapid.Check(t, func(t *rapid.T) { rapid.SyncTest(t, property) })
 }
 
 func newAccountModel(t *rapid.T, network *Network) *accountModel {

@@ -15,7 +15,7 @@ import (
 func TestPacketDoesNotDependOnTheReplyToThePreviousOne(t *testing.T) {
 	t.Parallel()
 	network := newModelNetwork(t)
-	rapid.Check(t, func(t *rapid.T) {
+	checkModel(t, func(t *rapid.T) {
 		m := newAccountModel(t, network)
 		defer m.closeWallets()
 		prompt := m.addWallet(Credentials{Enrolled: true}, nil)
