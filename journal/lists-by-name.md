@@ -56,3 +56,13 @@ purchase.
 
 Three schedules have no successor, because the behaviour is gone: a row paid separately (above), the code of a correction, and the hour after a
 dismissal.
+
+## Result
+
+`TestRandomLists` also checks that no cancelled row is paid unasked, and that the count of rows "paid now" equals the ledger's credits. It and
+`TestRandomCommands` passed seeds 0 to 50.
+
+Above the library, this change and the [sale screens](sale-screens.md) removed 1,309 lines of Go and added 996, against an aim of 800 fewer.
+The comparison of lists was smaller than its documentation suggested, and consent, the takeover and the stored corrections of 0.4.0 need code
+of their own. The sales were left as they are: a buyer can still have several codes for one sale, and a seller's backup is never replaced,
+because it signs nothing.
