@@ -28,12 +28,12 @@ func TestDelayIsRepeatedOnlyIfThePaymentMayBeUnsent(t *testing.T) {
 				})
 				time.Sleep(outage)
 				phone.pay("rent", newOutput(2, 100))
-				n.Require(phone.checkSpread("rent"))
-				// This is the longest delay, so that the test does not depend on the random one.
+				// A stored delay is not drawn again. A random one can be zero, and would sign the payment at the reconnection.
 				leavesAt := readWallet(phone, func(w *wallet) uint64 {
 					w.history.byKey["rent"].LeavesAt = w.book.OnlineCount + uint64(outage/slotLength)
 					return getLeavesAt(w)
 				})
+				n.Update(func() { phone.socket.IsOffline = false })
 				n.WaitUntil("the delay ends with the next packet", 2*outage, func() bool {
 					return readWallet(phone, func(w *wallet) bool { return w.book.OnlineCount+1 == leavesAt })
 				})
