@@ -49,14 +49,6 @@ func (t Transaction) IsInFormat(format chain.Format) bool {
 	return t[0] <= lastTags[format]
 }
 
-// HasParts reports whether t is of format 3 or 4, and has Parts.
-func (t Transaction) HasParts() bool {
-	return t.getEncoding() == EncodingPacked && t[0] >= tagOrderSingle
-}
-
-// IsListStart reports whether t has CheckListStart.
-func (t Transaction) IsListStart() bool { return len(t) > 0 && t[0] == tagListStart }
-
 func (c *UnsignedTransaction) getTagV4() byte {
 	switch {
 	case c.Encoding == EncodingSalted:

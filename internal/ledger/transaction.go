@@ -4,7 +4,6 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"fmt"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
@@ -215,18 +214,6 @@ func DecodeUnsigned(unsigned []byte) (UnsignedTransaction, error) {
 		return UnsignedTransaction{}, fmt.Errorf("ledger: decode transaction: %w", err)
 	}
 	return contents, nil
-}
-
-// ComputeID returns the ID that the transaction has once it is signed. It fails if that depends on the signature.
-func (c *UnsignedTransaction) ComputeID() (chain.Hash, error) {
-	if c.Kind.GetClass() == ClassAccount && c.Encoding != EncodingSalted || c.BindsSigner {
-		return chain.Hash{}, errors.New("ledger: the ID of this transaction depends on its signature")
-	}
-	unsigned, err := c.Encode()
-	if err != nil {
-		return chain.Hash{}, err
-	}
-	return sha256.Sum256(unsigned), nil
 }
 
 // ComputeSize returns the size of the signed transaction in bytes.

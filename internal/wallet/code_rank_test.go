@@ -40,3 +40,6 @@ func TestSaleOutcomeDoesNotDependOnTheOrderOfCodes(t *testing.T) {
 		checkExtensions([]client.Carried{first}, first)
 	}
 }
+
+// hasFailedCode reports whether the sale's code moved no money. Its buyer may still pay the order directly.
+func (s Sale) hasFailedCode() bool { return s.Carried != nil && hasFailed(*s.Carried) }

@@ -98,9 +98,6 @@ type Sale struct {
 // IsWaitingForBuyer reports whether the sale has no payment, and is not closed.
 func (s Sale) IsWaitingForBuyer() bool { return s.Carried == nil && s.Accepted == nil && !s.IsClosed }
 
-// hasFailedCode reports whether the sale's code moved no money. Its buyer may still pay the order directly.
-func (s Sale) hasFailedCode() bool { return s.Carried != nil && hasFailed(*s.Carried) }
-
 func hasFailed(code client.Carried) bool {
 	return code.Status.IsFinal() && code.Status != client.StatusConfirmed
 }

@@ -75,8 +75,8 @@ type Config struct {
 	// install. By then Replica.ReadBlock returns the block, but Replica.Blocks
 	// may not. It may call only the concurrency-safe methods, and may be nil.
 	OnCommit func(Commit)
-	// OnLinks is called from Open and whenever the result of Replica.GetLinks changes. It may not call the Replica, and
-	// may be nil.
+	// OnLinks receives the validators that the IDs of messages stand for, from Open and after each change. It may not call
+	// the Replica, and may be nil.
 	OnLinks func(*blocksync.Links)
 	// OnExecute is called once for each block that this validator executes for a vote, before it votes.
 	// A height has several such blocks if a round fails, and none if its block is downloaded with its

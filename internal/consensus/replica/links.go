@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/consensus/blocksync"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 )
 
@@ -32,9 +31,6 @@ func (r *Replica) CompareTransition(now time.Time, transition chain.Transition) 
 		r.clock.wakeAt(r.clock.now)
 	}
 }
-
-// GetLinks returns the validators that the IDs of messages stand for.
-func (r *Replica) GetLinks() *blocksync.Links { return r.guard.links }
 
 func (r *Replica) updateLinks() {
 	links, err := r.sync.UpdateLinks()

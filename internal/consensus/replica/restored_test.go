@@ -54,8 +54,8 @@ func (n *testNetwork) readTransition(source *testNode, epoch uint32) chain.Trans
 
 // lookUpTransitions gives node the transitions of source, as the transport does.
 func (n *testNetwork) lookUpTransitions(node, source *testNode) {
-	for node.GetLinks().MissingEpoch < source.GetLinks().MissingEpoch {
-		if !node.AddTransition(n.now, n.readTransition(source, node.GetLinks().MissingEpoch)) {
+	for node.guard.links.MissingEpoch < source.guard.links.MissingEpoch {
+		if !node.AddTransition(n.now, n.readTransition(source, node.guard.links.MissingEpoch)) {
 			return
 		}
 	}

@@ -9,7 +9,7 @@
 //	request, _ := token.NewRequest(authority, issuer.Certificate(), deviceKey, seed) // phone
 //	blindSignature, _ := issuer.SignBlinded(request.Blinded())                   // registrar
 //	deviceToken, _ := request.Finalize(blindSignature)                           // phone
-//	expiry, err := token.NewVerifier(authority).Verify(deviceToken, deviceKey, now) // entry
+//	expiry, err := token.NewVerifier(listAuthorities).Verify(deviceToken, deviceKey, now) // entry
 package token
 
 import (
@@ -113,13 +113,8 @@ type issuerKey struct {
 	key       *rsa.PublicKey
 }
 
-// NewVerifier returns a Verifier for the Ed25519 public key authority.
-func NewVerifier(authority [32]byte) *Verifier {
-	return NewDynamicVerifier(func() [][32]byte { return [][32]byte{authority} })
-}
-
-// NewDynamicVerifier returns a Verifier that asks for the current authorities at each token.
-func NewDynamicVerifier(listAuthorities func() [][32]byte) *Verifier {
+// NewVerifier returns a Verifier that asks for the current authorities at each token.
+func NewVerifier(listAuthorities func() [][32]byte) *Verifier {
 	return &Verifier{listAuthorities: listAuthorities, keys: make(map[[CertificateSize]byte]issuerKey)}
 }
 

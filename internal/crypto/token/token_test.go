@@ -33,7 +33,7 @@ func TestBlindIssuanceSurvivesRestartsOfBothSides(t *testing.T) {
 	blindSignature := must(must(DecodeIssuer(getIssuer().Encode())).SignBlinded(blinded))
 	token := must(must(NewRequest(authority, certificate, deviceKey, seed)).Finalize(blindSignature))
 
-	if verifiedExpiry, err := NewVerifier(authority).Verify(token, deviceKey, beforeExpiry); err != nil || !verifiedExpiry.Equal(expiry) {
+	if verifiedExpiry, err := newFixedVerifier(authority).Verify(token, deviceKey, beforeExpiry); err != nil || !verifiedExpiry.Equal(expiry) {
 		t.Fatalf("Verify returned %v and %v, expected %v", verifiedExpiry, err, expiry)
 	}
 	if bytes.Contains(token, blindSignature) {
@@ -66,7 +66,7 @@ func TestVerifyRejects(t *testing.T) {
 		"changed signature": {authority, deviceKey, flipByte(Size - 1), beforeExpiry, ErrInvalid},
 		"truncated":         {authority, deviceKey, token[:Size-1], beforeExpiry, ErrInvalid},
 	} {
-		if _, err := NewVerifier(testCase.authority).Verify(testCase.token, testCase.deviceKey, testCase.now); !errors.Is(err, testCase.expected) {
+		if _, err := newFixedVerifier(testCase.authority).Verify(testCase.token, testCase.deviceKey, testCase.now); !errors.Is(err, testCase.expected) {
 			t.Errorf("%s: error is %v, expected %v", name, err, testCase.expected)
 		}
 	}
@@ -77,7 +77,7 @@ func FuzzDecoders(f *testing.F) {
 	f.Add(token)
 	f.Add(issuerFile)
 	f.Add(issuerFile[:len(issuerFile)-1])
-	verifier := NewVerifier(authority)
+	verifier := newFixedVerifier(authority)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if _, err := verifier.Verify(data, [32]byte{2}, beforeExpiry); err == nil {
 			t.Fatal("a token that was never issued verifies")
@@ -89,8 +89,12 @@ func FuzzDecoders(f *testing.F) {
 }
 
 func BenchmarkVerify(b *testing.B) {
-	token, verifier := must(getIssuer().IssueUnblinded(deviceKey)), NewVerifier(authority)
+	token, verifier := must(getIssuer().IssueUnblinded(deviceKey)), newFixedVerifier(authority)
 	for b.Loop() {
 		must(verifier.Verify(token, deviceKey, beforeExpiry))
 	}
+}
+
+func newFixedVerifier(authority [32]byte) *Verifier {
+	return NewVerifier(func() [][32]byte { return [][32]byte{authority} })
 }

@@ -25,9 +25,6 @@ func (s *State) NewView(execution *Execution) *View {
 	return &View{state: s, parent: changes.parent, summary: changes.summary, body: execution.Body, results: execution.Results, changes: changes}
 }
 
-// GetSummary returns the height, roots and totals.
-func (v *View) GetSummary() Summary { return v.summary }
-
 // AnswerBatch is State.AnswerBatch at the view's height. history need not hold that block.
 func (v *View) AnswerBatch(requests []ledger.Request, history BlockSource, size int) [][]byte {
 	return v.state.answerBatch(v, requests, history, size)

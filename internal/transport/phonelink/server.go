@@ -125,7 +125,7 @@ func NewServer(config Config) *Server {
 	server := &Server{
 		config:        config,
 		keyPair:       newKeyPair(config.PrivateKey),
-		verifier:      token.NewDynamicVerifier(config.ListTokenAuthorities),
+		verifier:      token.NewVerifier(config.ListTokenAuthorities),
 		requestSignal: make(chan struct{}, 1),
 		closed:        make(chan struct{}),
 		byDevice:      make(map[[32]byte]*Session),
