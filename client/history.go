@@ -138,7 +138,7 @@ func (w *wallet) replaceOrders(replaced []*orderbook.Order, successor *orderbook
 
 func (w *wallet) stageUsedKey(order *orderbook.Order, status Status) {
 	usedKey := w.formatUsedKey(order.Key)
-	outcome := prunedOutcome{w.computeOrderDigest(order.Key, order.PayoutID, sortOutputs(order.ListOutputs())), status}
+	outcome := prunedOutcome{w.computeOrderDigest(order.Key, order.PayoutID, ledger.SortOutputs(order.ListOutputs())), status}
 	w.stage(usedKey, encodeRecord(usedKeyRecord{order.Number, outcome}))
 	w.history.usedKeys[usedKey] = outcome
 	delete(w.history.byKey, order.Key)
@@ -175,7 +175,7 @@ func (w *wallet) checkUsedKey(order Order) error {
 	}
 	hasDigest := func(digest string, rows []ledger.Output) bool { // Earlier releases did not sort the rows.
 		return digest == w.computeOrderDigest(order.Key, order.PayoutID, rows) ||
-			digest == w.computeOrderDigest(order.Key, order.PayoutID, sortOutputs(rows))
+			digest == w.computeOrderDigest(order.Key, order.PayoutID, ledger.SortOutputs(rows))
 	}
 	switch outcome, found := w.history.usedKeys[w.formatUsedKey(order.Key)]; {
 	case !found:

@@ -106,7 +106,7 @@ func (w *wallet) newOrder(order Order) *orderbook.Order {
 }
 
 func hasSameRows(a, b *orderbook.Order) bool {
-	return bytes.Equal(a.PayoutID, b.PayoutID) && slices.Equal(sortOutputs(a.ListOutputs()), sortOutputs(b.ListOutputs()))
+	return bytes.Equal(a.PayoutID, b.PayoutID) && slices.Equal(ledger.SortOutputs(a.ListOutputs()), ledger.SortOutputs(b.ListOutputs()))
 }
 
 // prepareSuccessor makes added the next attempt of the wallet's own order previous.
@@ -184,12 +184,5 @@ func convertOutputs(outputs []Output) []ledger.Output {
 	for index, output := range outputs {
 		rows[index] = ledger.Output{Recipient: output.Recipient.GetIndex(), Amount: output.Amount}
 	}
-	return rows
-}
-
-func sortOutputs(rows []ledger.Output) []ledger.Output {
-	slices.SortFunc(rows, func(a, b ledger.Output) int {
-		return cmp.Or(cmp.Compare(a.Recipient, b.Recipient), cmp.Compare(a.Amount, b.Amount))
-	})
 	return rows
 }

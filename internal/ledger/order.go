@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -54,7 +53,7 @@ func ComputeOffsets(rows []Output) []uint64 {
 		indexes[index] = index
 	}
 	slices.SortStableFunc(indexes, func(a, b int) int {
-		return cmp.Or(cmp.Compare(rows[a].Recipient, rows[b].Recipient), cmp.Compare(rows[a].Amount, rows[b].Amount))
+		return compareOutputs(rows[a], rows[b])
 	})
 	for position := 1; position < len(indexes); position++ {
 		if previous, index := indexes[position-1], indexes[position]; rows[previous].Recipient == rows[index].Recipient {

@@ -1,8 +1,10 @@
 package ledger
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/ledger/codec"
@@ -77,4 +79,22 @@ func readPackedRows(reader *wire.Reader, rows []Output) []Output {
 		reader.Fail("rows are not in their shortest encoding")
 	}
 	return rows
+}
+
+func compareOutputs(a, b Output) int {
+	return cmp.Or(cmp.Compare(a.Recipient, b.Recipient), cmp.Compare(a.Amount, b.Amount))
+}
+
+// SortOutputs sorts outputs by recipient and amount, the canonical order of a payout or a list, and returns them.
+func SortOutputs(outputs []Output) []Output {
+	slices.SortFunc(outputs, compareOutputs)
+	return outputs
+}
+
+// SumOutputs returns the total of the amounts, or MaxAmount + 1 if that exceeds MaxAmount.
+func SumOutputs(outputs []Output) (total uint64) {
+	for _, output := range outputs {
+		total = min(total+min(output.Amount, MaxAmount+1), MaxAmount+1)
+	}
+	return total
 }

@@ -40,11 +40,9 @@ func (d *description) addLine(label, format string, arguments ...any) {
 }
 
 func (d *description) formatTotal(outputs []ledger.Output) string {
-	var total uint64
-	for _, output := range outputs {
-		if total += output.Amount; output.Amount > ledger.MaxAmount || total > ledger.MaxAmount {
-			return "more than " + d.currency.FormatWithCode(ledger.MaxAmount)
-		}
+	total := ledger.SumOutputs(outputs)
+	if total > ledger.MaxAmount {
+		return "more than " + d.currency.FormatWithCode(ledger.MaxAmount)
 	}
 	return d.currency.FormatWithCode(total)
 }

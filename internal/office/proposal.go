@@ -58,7 +58,7 @@ func NewPayoutAction(name string, payers []uint32, list *payout.List) Action {
 	}
 	return Action{
 		Kind: ledger.KindFundPayout, PayoutName: name, Account: payers[0], Notes: notes,
-		Payers: slices.Compact(slices.Sorted(slices.Values(payers))), Outputs: payout.SortOutputs(list.ListOutputs()),
+		Payers: slices.Compact(slices.Sorted(slices.Values(payers))), Outputs: ledger.SortOutputs(list.ListOutputs()),
 	}
 }
 

@@ -3,7 +3,6 @@
 package payout
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
@@ -136,16 +135,10 @@ func (l *List) ListOutputs() []ledger.Output {
 	return outputs
 }
 
-// SortOutputs sorts outputs by recipient, the canonical order of a payout, and returns them.
-func SortOutputs(outputs []ledger.Output) []ledger.Output {
-	slices.SortFunc(outputs, func(a, b ledger.Output) int { return cmp.Compare(a.Recipient, b.Recipient) })
-	return outputs
-}
-
 // ComputeDigest identifies a set of rows, whatever their order and file format. Approvers compare it.
 func ComputeDigest(outputs []ledger.Output) string {
 	encoded := make([]byte, 0, 12*len(outputs))
-	for _, output := range SortOutputs(slices.Clone(outputs)) {
+	for _, output := range ledger.SortOutputs(slices.Clone(outputs)) {
 		encoded = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(encoded, output.Recipient), output.Amount)
 	}
 	digest := sha256.Sum256(encoded)

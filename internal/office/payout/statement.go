@@ -56,11 +56,7 @@ func parseStatedTotal(currency amount.Currency, total string) (uint64, error) {
 // Check returns an error that wraps ErrStatementMismatch, unless outputs have the stated count and total.
 func (s Statement) Check(outputs []ledger.Output) error {
 	const remedy = "have the file compared with the budget, for rows that are missing or not due, and for another currency, unit or decimal separator"
-	var total uint64
-	for _, output := range outputs {
-		total = min(total+min(output.Amount, ledger.MaxAmount+1), ledger.MaxAmount+1)
-	}
-	switch {
+	switch total := ledger.SumOutputs(outputs); {
 	case len(outputs) != s.RowCount:
 		return fmt.Errorf("%w: the row count differs; %s", ErrStatementMismatch, remedy)
 	case total != s.Total || total > ledger.MaxAmount:

@@ -180,9 +180,7 @@ func (s *Server) showReview(writer http.ResponseWriter, request *http.Request) {
 	view.CanBeCode = len(outputs) == 1 && !view.UsesPayout && !order.IsList && (!order.IsRetry || order.IsCarried)
 	view.RepeatsLatestList = errors.Is(stored.Err, client.ErrRepeatsLatestList)
 	view.MayBeForgotten = errors.Is(stored.Err, client.ErrKeyMayBeForgotten) || view.Retry != nil && view.Retry.IsForgotten
-	for _, output := range outputs {
-		view.Total += output.Amount
-	}
+	view.Total = ledger.SumOutputs(outputs)
 	s.renderPage(writer, request, "review", view)
 }
 

@@ -108,7 +108,7 @@ func listOutputs(tx *records.Tx, id int64) (outputs []ledger.Output, _ error) {
 
 // buildReview compares list with the register, and with the rows of record or else of the latest approved payout.
 func buildReview(tx *records.Tx, record records.Payout, source string, list *payout.List) (review, error) {
-	outputs := payout.SortOutputs(list.ListOutputs())
+	outputs := ledger.SortOutputs(list.ListOutputs())
 	summary := review{
 		Source: source, Digest: payout.ComputeDigest(outputs), RowCount: len(outputs), Total: list.Total,
 		Notices: list.Notices, Uninterpreted: list.Uninterpreted,

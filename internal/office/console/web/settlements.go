@@ -101,7 +101,7 @@ func (c *call) uploadSettlement() error {
 			}
 			id, err := tx.AddSettlement(name, claims)
 			subject = records.FormatSettlementSubject(id)
-			action := office.Action{Kind: ledger.KindRedeem, Outputs: payout.SortOutputs(list.ListOutputs())}
+			action := office.Action{Kind: ledger.KindRedeem, Outputs: ledger.SortOutputs(list.ListOutputs())}
 			request := records.Request{Subject: subject, Title: "Settlement " + name, SettlementID: id}
 			return cmp.Or(err, c.addRequest(tx, request, map[records.DocumentKind]any{records.DocumentAction: action}))
 		})
