@@ -65,19 +65,15 @@ func (b *BodyBuilder) BuildChunk(maxBytes int, batches ...*Batch) (chunk Chunk, 
 // AdmitChunk fails unless chunk, which another validator has built, holds only transactions of the accounts from
 // first to end - 1, and all of them can execute after the office transactions that b has built.
 func (b *BodyBuilder) AdmitChunk(chunk Chunk, first, end uint32) error {
-	var minSequence uint64
+	cursor := blockCursor{account: first}
 	for index := range chunk.batch.candidates {
 		item := &chunk.batch.candidates[index]
 		if item.kind.GetClass() != ledger.ClassAccount || item.account < first || item.account >= end {
 			return fmt.Errorf("transaction %s is not of an account from %d to %d", item.id, first, end-1)
 		}
-		if item.account > first {
-			minSequence = 0
-		}
-		if b.replacedAccounts[item.account] || !b.state.isExecutable(item, minSequence) {
+		if b.replacedAccounts[item.account] || !cursor.admit(b.state, item) {
 			return newOrderError(item)
 		}
-		first, minSequence = item.account, item.sequence+1
 	}
 	return nil
 }

@@ -32,6 +32,7 @@ type candidate struct {
 	kind      ledger.Kind
 	orderID   ledger.OrderID
 	isCurrent bool
+	hasOrders bool
 }
 
 // Batch holds transactions whose signatures are verified. It is immutable and
@@ -95,7 +96,7 @@ func (s *State) parseBatch(data []byte, parser *ledger.BodyParser, buffer []cand
 	batch := &Batch{data: data, state: s, candidates: buffer[:0]}
 	sections, err := parser.VisitBody(data, func(transaction ledger.Transaction, contents *ledger.UnsignedTransaction) {
 		item := candidate{transaction: transaction, sequence: contents.Sequence, account: contents.Account, kind: contents.Kind}
-		item.rowCount, item.isCurrent = uint16(len(contents.Outputs)), contents.IsCurrent()
+		item.rowCount, item.isCurrent, item.hasOrders = uint16(len(contents.Outputs)), contents.IsCurrent(), len(contents.Orders) > 0
 		if transaction.IsSingleOrder() {
 			item.orderID, item.recipient, item.amount = contents.Orders[0].ID, contents.Outputs[0].Recipient, contents.Outputs[0].Amount
 		}

@@ -106,6 +106,21 @@ func TestOverlappingRowsOfOneTransactionPayOnce(t *testing.T) {
 	f.requireOrder(order, paidNow, conflicting)
 }
 
+func TestBlockBoundsTheOrderTransactionsOfOneAccount(t *testing.T) {
+	f, row := newFixture(t, 2, 1000), ledger.Output{Recipient: 1, Amount: 1}
+	var transactions []ledger.Transaction
+	for range maxOrderTransactions + 1 {
+		transactions = append(transactions, f.signSingle(0, row))
+	}
+	if _, err := f.state.Replay(1, slices.Concat(transactions...)); err == nil {
+		t.Error("a body with too many transactions of one account is valid")
+	}
+	if count := len(f.commitBlock(append(transactions, f.signSingle(1, row))...)); count != maxOrderTransactions+1 {
+		t.Errorf("the block has %d transactions, expected %d and one of the other account", count, maxOrderTransactions)
+	}
+	f.requireOutcomes(transactions[maxOrderTransactions], paidNow)
+}
+
 func TestEditedListPaysNoRecipientMoreThanItsTotal(t *testing.T) {
 	f := newFixture(t, 2, 25)
 	f.requireOrder(newList(1, 1, 10, 1, 20), paidNow, unfunded)
@@ -248,7 +263,10 @@ func TestEarlierFormatsAdmitNoCurrentTransaction(t *testing.T) {
 func (f *fixture) drawOrderBlock(random *rand.Rand) (transactions []ledger.Transaction) {
 	for index, account := range []uint32{0, 1, 63, 64} {
 		sender, _ := f.state.GetAccount(account)
-		for range random.IntN(40) + random.IntN(12)/11*400 {
+		for range random.IntN(12) / 11 * 400 {
+			transactions = append(transactions, f.signNext(ledger.UnsignedTransaction{Kind: ledger.KindCancel, Account: account}))
+		}
+		for range random.IntN(80) {
 			contents := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Account: account, HasSince: true}
 			for range 1 + random.IntN(1+index) {
 				rows := buildRows(2+random.Uint64N(2)+random.Uint64N(9)/8*100, 1+random.Uint64N(2))

@@ -89,6 +89,7 @@ func sortByAccount(items []*candidate) []*candidate {
 // keepExecutable keeps, for each account, one transaction per open sequence number, in ascending order, in which
 // none closes another's.
 func (s *State) keepExecutable(items []*candidate) []*candidate {
+	var cursor blockCursor
 	kept := items[:0]
 	for start, end := 0, 0; start < len(items); start = end {
 		if start+2*prefetch.Distance < len(items) {
@@ -102,25 +103,45 @@ func (s *State) keepExecutable(items []*candidate) []*candidate {
 		if end-start > 1 {
 			slices.SortFunc(items[start:end], compareWithinAccount)
 		}
-		var minSequence uint64
 		for _, item := range items[start:end] {
-			if s.isExecutable(item, minSequence) {
-				kept, minSequence = append(kept, item), item.sequence+1
+			if cursor.admit(s, item) {
+				kept = append(kept, item)
 			}
 		}
 	}
 	return kept
 }
 
-// isExecutable takes 1 + the sequence number of the account's previous transaction in the block, or 0.
-// Format 1 stops at an account's first unused number.
-func (s *State) isExecutable(item *candidate, minSequence uint64) bool {
-	window := s.accounts[item.account].Sequences
-	format := s.next.protocol.Format
-	if format == chain.Format1 && item.sequence != max(minSequence, window.End) {
+// maxOrderTransactions bounds an account's transactions with orders in one block, since each reads the account's log.
+// A wallet has no more open ones.
+const maxOrderTransactions = 2 * ledger.WindowSize
+
+// blockCursor is the position after the account transactions of a block so far.
+type blockCursor struct {
+	account uint32
+	// minSequence is 1 + the sequence number of the account's last transaction, or 0.
+	minSequence uint64
+	orderCount  int
+}
+
+// admit reports whether item can be the block's next transaction, and if so moves past it. Format 1 stops at an
+// account's first unused number.
+func (c *blockCursor) admit(s *State, item *candidate) bool {
+	if item.account > c.account {
+		*c = blockCursor{account: item.account}
+	}
+	window, format := s.accounts[item.account].Sequences, s.next.protocol.Format
+	isNext := item.sequence >= c.minSequence && window.IsOpen(item.sequence)
+	if format == chain.Format1 {
+		isNext = item.sequence == max(c.minSequence, window.End)
+	}
+	if item.account < c.account || !isNext || !item.transaction.IsInFormat(format) || item.hasOrders && c.orderCount == maxOrderTransactions {
 		return false
 	}
-	return item.transaction.IsInFormat(format) && item.sequence >= minSequence && (format == chain.Format1 || window.IsOpen(item.sequence))
+	if c.minSequence = item.sequence + 1; item.hasOrders {
+		c.orderCount++
+	}
+	return true
 }
 
 // compareWithinAccount breaks ties by descending bytes, which puts a cancellation first.

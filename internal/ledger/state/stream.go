@@ -18,12 +18,8 @@ type BodyExecutor struct {
 	body     []byte
 	bodyHash hash.Hash
 	// office holds the office transactions until the first account transaction, because they share one scan of the accounts.
-	office []*candidate
-	// lastPayment is the latest account transaction, if hasPayments.
-	lastPayment struct {
-		account  uint32
-		sequence uint64
-	}
+	office      []*candidate
+	cursor      blockCursor
 	hasPayments bool
 	err         error // once set, every call returns it
 
@@ -96,18 +92,14 @@ func (b *BodyExecutor) addCandidate(item *candidate) error {
 		b.office = append(b.office, new(*item)) // The next chunk overwrites item.
 		return nil
 	}
-	var minSequence uint64
 	if !b.hasPayments {
 		if err := b.executeOffice(); err != nil {
 			return err
 		}
-	} else if item.account == b.lastPayment.account {
-		minSequence = b.lastPayment.sequence + 1
 	}
-	if item.account < b.lastPayment.account || !b.run.state.isExecutable(item, minSequence) {
+	if b.hasPayments = true; !b.cursor.admit(b.run.state, item) {
 		return newOrderError(item)
 	}
-	b.hasPayments, b.lastPayment.account, b.lastPayment.sequence = true, item.account, item.sequence
 	b.payments = append(b.payments, item)
 	return nil
 }
