@@ -112,3 +112,17 @@ request's size, and settles transactions of earlier releases with queries, so a 
 three things from a confirmation: the transaction's entry with its outcomes, that entry's index (for `After`), and the account's
 sent count and accumulator (for W3). During a takeover it also needs the accumulator before its first entry. A leaf in a tree of one
 block's outcomes can hold all four.
+
+## Found on the finished code
+
+The random test of the wallet, a separate fault check and a second reading found four gaps that the models lack.
+
+| gap | rule |
+|---|---|
+| A payout's "already paid" for a recipient's second row left no refusal, so a copy could pay that row from own money | The ledger records the row as rejected, beside what the payout paid |
+| `After` was one value for the order. It also overrode the refusals of rows that a corrected file had dropped, or that this wallet had never shown | `After` belongs to the row, and only a row that the previous attempt shows as refused gets one |
+| The user's confirmation raised `Since` of a continued list, and its forgotten rows were paid again | An ID that another wallet is known to have used is never new |
+| Each transaction reads its account's log, so 4,000 single payments under the ID of a long list took 9.3 s on a busy machine | A block holds at most 128 transactions with orders of one account, which W2 never exceeds |
+
+The cap leaves a thirtieth of that time for each hostile account whose transactions a faulty exit injects. An index of the log for each account
+and block would end the rest.

@@ -20,13 +20,11 @@ func (b *Book) PrepareFirstAttempt(order *Order, isRepeat bool) {
 // PrepareLaterAttempt is PrepareFirstAttempt for an order that succeeds previous, which has no pending row. Unless
 // isRetry is set, the rows that the ledger has refused stay so.
 func (b *Book) PrepareLaterAttempt(order, previous *Order, isRetry bool) {
-	order.ID, order.After, order.OutcomeEnd, order.IsKeyNew = previous.ID, previous.After, previous.OutcomeEnd, b.AreKeysNew
+	order.ID, order.OutcomeEnd, order.IsKeyNew = previous.ID, previous.OutcomeEnd, b.AreKeysNew
+	order.HasOldID = previous.HasOldID || slices.ContainsFunc(previous.Rows, Row.isRepeatOfOtherWallet)
 	order.NeedsProof = false // The ledger judges the rows under the inherited ID.
 	if order.ID == nil {
 		order.ID = DeriveOrderID(b.config.Key, order.Key)
-	}
-	if isRetry {
-		order.After = previous.OutcomeEnd
 	}
 	// A paid single payment overlaps every row of its ID.
 	order.IsList = previous.IsList || order.IsList && !slices.ContainsFunc(previous.Rows, Row.MayBePaid)
@@ -35,12 +33,52 @@ func (b *Book) PrepareLaterAttempt(order, previous *Order, isRetry bool) {
 		order.Since = b.Base.Count
 	case slices.ContainsFunc(previous.Rows, Row.hasUnknownConflict):
 		order.Since = 0
-	case previous.HasForgottenRow():
+	case previous.HasForgottenRow() && !order.HasOldID:
 		order.Since = max(previous.Since, b.computeSince(order))
 	default:
 		order.Since = previous.Since
 	}
 	order.inheritRows(previous.Rows, isRetry)
+	if isRetry {
+		order.overrideRefusals(previous)
+	}
+}
+
+// overrideRefusals sets After in each queued row that previous shows as refused. Any other row may have a refusal that
+// the user has not seen, so the ledger must show that first.
+func (o *Order) overrideRefusals(previous *Order) {
+	refusedRows := map[uint32][]Row{}
+	for _, row := range previous.Rows {
+		if (row.Status == StatusRejected || row.Status == StatusCancelled) && !row.isForgotten() && row.Outcome != ledger.OutcomeOrderConflict {
+			refusedRows[o.getGroup(row)] = append(refusedRows[o.getGroup(row)], row)
+		}
+	}
+	// The refusal of a single payment covers every row of its ID.
+	isWhollyRefused := !previous.IsList && len(refusedRows) > 0
+	for index, row := range o.Rows {
+		isRefused := isWhollyRefused || slices.ContainsFunc(refusedRows[o.getGroup(row)], func(old Row) bool { return o.overlaps(row, old) })
+		if row.Status == StatusQueued && isRefused {
+			o.Rows[index].After = previous.OutcomeEnd
+		}
+	}
+}
+
+// getGroup returns a value that is equal for all rows that overlap.
+func (o *Order) getGroup(row Row) uint32 {
+	if o.IsList {
+		return row.Recipient
+	}
+	return 0
+}
+
+// overlaps takes two rows of one group.
+func (o *Order) overlaps(row, other Row) bool {
+	return !o.IsList || other.Offset < row.Offset+row.Amount && row.Offset < other.Offset+other.Amount
+}
+
+// isRepeatOfOtherWallet reports whether the ledger has answered the row from a record, which an own attempt would not need.
+func (r Row) isRepeatOfOtherWallet() bool {
+	return r.Outcome == ledger.OutcomePaidBefore || r.hasUnknownConflict()
 }
 
 // hasUnknownConflict reports whether the ledger has shown that another wallet paid a row which this one does not know.
@@ -89,28 +127,20 @@ func (o *Order) inheritRows(earlier []Row, isRetry bool) {
 // refuseConflicts ends each queued row that overlaps a paid one, or would raise what its recipient gets above the total
 // of the recipient's rows.
 func (o *Order) refuseConflicts() {
-	getGroup := func(row Row) uint32 {
-		if o.IsList {
-			return row.Recipient
-		}
-		return 0
-	}
 	paidRows, totals, spent := map[uint32][]Row{}, map[uint32]uint64{}, map[uint32]uint64{}
 	for _, row := range o.Rows {
 		if !row.IsDropped {
 			totals[row.Recipient] += row.Amount
 		}
 		if row.MayBePaid() {
-			paidRows[getGroup(row)] = append(paidRows[getGroup(row)], row)
+			paidRows[o.getGroup(row)] = append(paidRows[o.getGroup(row)], row)
 			spent[row.Recipient] += row.Amount
 		}
 	}
 	for index := range o.Rows {
 		row := &o.Rows[index]
-		paid := paidRows[getGroup(*row)]
-		overlaps := func(old Row) bool {
-			return !o.IsList || old.Offset < row.Offset+row.Amount && row.Offset < old.Offset+old.Amount
-		}
+		paid := paidRows[o.getGroup(*row)]
+		overlaps := func(old Row) bool { return o.overlaps(*row, old) }
 		isUncertain := func(old Row) bool {
 			return old.Status == StatusDismissed || old.Outcome == ledger.OutcomePaidOtherAmount
 		}

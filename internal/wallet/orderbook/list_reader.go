@@ -171,7 +171,7 @@ func mayBeListRow(contents *ledger.UnsignedTransaction, index int) bool {
 // The ledger judges a list with an ID. It has no record of any other, of which the wallet has read all that it can.
 func (r *ListReader) GetList(baseCount uint64) *Order {
 	list := r.List
-	if list.ID == nil {
+	if list.HasOldID = list.ID != nil; !list.HasOldID {
 		list.Since, list.OutcomeEnd = baseCount, 1
 	}
 	return &list

@@ -34,6 +34,8 @@ type Row struct {
 	Amount    uint64 `json:"amount"`
 	// Offset is the result of ledger.ComputeOffsets for the list that the row was signed in.
 	Offset uint64 `json:"offset,omitempty"`
+	// After is that of the row's ledger.OrderPart.
+	After  uint64 `json:"after,omitempty"`
 	Status Status `json:"status"`
 	// Outcome is the ledger's, once Status is final.
 	Outcome ledger.Outcome `json:"outcome,omitempty"`
@@ -75,7 +77,7 @@ func (r *Row) setOutcome(outcome ledger.Outcome) {
 
 // requeue follows the reply to packet.
 func (r *Row) requeue(packet uint64) {
-	*r = Row{Recipient: r.Recipient, Amount: r.Amount, Offset: r.Offset, Status: StatusQueued, firstPacket: addReplyLag(packet)}
+	*r = Row{Recipient: r.Recipient, Amount: r.Amount, Offset: r.Offset, After: r.After, Status: StatusQueued, firstPacket: addReplyLag(packet)}
 }
 
 func (r Row) isReady(packet uint64) bool { return r.Status == StatusQueued && r.firstPacket <= packet }
@@ -117,10 +119,11 @@ type Order struct {
 	Code   string `json:"code,omitempty"`
 	CodeID string `json:"code_id,omitempty"`
 
-	// ID, IsList and After are those of each ledger.OrderPart.
+	// ID and IsList are those of each ledger.OrderPart.
 	ID     []byte `json:"order_id,omitempty"`
 	IsList bool   `json:"is_list,omitempty"`
-	After  uint64 `json:"after,omitempty"`
+	// HasOldID reports that another wallet has used ID, so Account.AreKeysNew does not cover it.
+	HasOldID bool `json:"old_id,omitempty"`
 	// Since is the index of the first sent entry with which another wallet may have paid the order.
 	Since uint64 `json:"since,omitempty"`
 	// OutcomeEnd is 1 + the index of the last sent entry that gave a row of any attempt its outcome, or 0.

@@ -2,6 +2,7 @@ package orderbook
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"slices"
 
@@ -110,11 +111,8 @@ func (b *Book) planTransactions(orders []*Order, packet uint64, freeBytes int, m
 	var last *draft
 	for _, order := range orders {
 		empty := b.newDraft(order, state, 0)
-		for index := range order.Rows {
-			if !order.Rows[index].isReady(packet) {
-				continue
-			}
-			if last != nil && (mayMerge || last.endsWith(order)) && last.canAdd(order, empty) {
+		for _, index := range order.listReadyRows(packet) {
+			if last != nil && (mayMerge || last.endsWith(order)) && last.canAdd(order, index, empty) {
 				if !last.addRow(order, index, packet, freeBytes) {
 					return drafts, false
 				}
@@ -133,22 +131,40 @@ func (b *Book) planTransactions(orders []*Order, packet uint64, freeBytes int, m
 	return drafts, true
 }
 
+// listReadyRows returns the indexes of the rows that packet may hold. Those with After come first, since they need a
+// part of their own.
+func (o *Order) listReadyRows(packet uint64) (indexes []int) {
+	for index := range o.Rows {
+		if o.Rows[index].isReady(packet) {
+			indexes = append(indexes, index)
+		}
+	}
+	slices.SortStableFunc(indexes, func(a, b int) int { return cmp.Compare(o.Rows[b].After, o.Rows[a].After) })
+	return indexes
+}
+
+// continuesPart reports whether the row at index of order can join the draft's last part.
+func (d *draft) continuesPart(order *Order, index int) bool {
+	return d.endsWith(order) && d.contents.Orders[len(d.contents.Orders)-1].After == order.Rows[index].After
+}
+
 func (d *draft) endsWith(order *Order) bool {
 	return len(d.spans) > 0 && d.spans[len(d.spans)-1].Order == order.Number
 }
 
-// canAdd reports whether the draft may get a row of order, whose own transaction would start as empty.
-func (d *draft) canAdd(order *Order, empty *draft) bool {
+// canAdd reports whether the draft may get the row at index of order, whose own transaction would start as empty.
+func (d *draft) canAdd(order *Order, index int, empty *draft) bool {
 	own, other := &d.contents, &empty.contents
-	hasRoom := len(own.Outputs) < ledger.MaxTaggedRows && (d.endsWith(order) || len(own.Orders) < ledger.MaxParts)
+	hasRoom := len(own.Outputs) < ledger.MaxTaggedRows && (d.continuesPart(order, index) || len(own.Orders) < ledger.MaxParts)
 	return hasRoom && own.Kind == other.Kind && own.Payout == other.Payout && own.HasSince == other.HasSince && own.Since == other.Since
 }
 
 // addRow appends the row at index of order, unless the transaction would then exceed maxSize.
 func (d *draft) addRow(order *Order, index int, packet uint64, maxSize int) bool {
 	contents, row := d.contents, &order.Rows[index]
-	if contents.Orders = slices.Clone(contents.Orders); !d.endsWith(order) {
-		contents.Orders = append(contents.Orders, order.newPart(packet))
+	continuesPart := d.continuesPart(order, index)
+	if contents.Orders = slices.Clone(contents.Orders); !continuesPart {
+		contents.Orders = append(contents.Orders, order.newPart(row.After, packet))
 	}
 	part := &contents.Orders[len(contents.Orders)-1]
 	contents.Outputs, part.RowCount = append(contents.Outputs, row.GetOutput()), part.RowCount+1
@@ -158,7 +174,7 @@ func (d *draft) addRow(order *Order, index int, packet uint64, maxSize int) bool
 	if contents.ComputeSize() > maxSize {
 		return false
 	}
-	if last := len(d.spans) - 1; d.endsWith(order) && d.spans[last].FirstRow+d.spans[last].RowCount == index {
+	if last := len(d.spans) - 1; continuesPart && d.spans[last].FirstRow+d.spans[last].RowCount == index {
 		d.spans[last].RowCount++
 	} else {
 		d.spans = append(d.spans, Span{order.Number, index, 1})
@@ -168,9 +184,9 @@ func (d *draft) addRow(order *Order, index int, packet uint64, maxSize int) bool
 }
 
 // newPart returns a part without rows. Once a list has an outcome, no further part may pass for its beginning.
-func (o *Order) newPart(packet uint64) ledger.OrderPart {
-	part := ledger.OrderPart{ID: ledger.OrderID(o.ID), IsList: o.IsList, IsCancelled: o.CancelRequested, After: o.After}
-	part.IsContinuation = o.IsList && o.After == 0 && o.OutcomeEnd > 0 && o.outcomePacket <= packet
+func (o *Order) newPart(after, packet uint64) ledger.OrderPart {
+	part := ledger.OrderPart{ID: ledger.OrderID(o.ID), IsList: o.IsList, IsCancelled: o.CancelRequested, After: after}
+	part.IsContinuation = o.IsList && after == 0 && o.OutcomeEnd > 0 && o.outcomePacket <= packet
 	return part
 }
 
@@ -222,8 +238,11 @@ func (b *Book) cancelParts(transaction *Transaction) {
 	if len(contents.Orders) == 0 {
 		return
 	}
-	for index, order := range b.listOrders(transaction) {
-		contents.Orders[index].IsCancelled = order.CancelRequested
+	var rowOrders []*Order
+	b.updateRows(transaction, func(order *Order, _ *Row, _ int) { rowOrders = append(rowOrders, order) })
+	for index := range contents.Orders {
+		part := &contents.Orders[index]
+		part.IsCancelled, rowOrders = rowOrders[0].CancelRequested, rowOrders[part.RowCount:]
 	}
 	b.signTransaction(transaction, &contents)
 }

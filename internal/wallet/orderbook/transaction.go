@@ -89,14 +89,6 @@ func (b *Book) updateRows(transaction *Transaction, update func(order *Order, ro
 	}
 }
 
-// listOrders returns the order of each ledger.OrderPart of transaction.
-func (b *Book) listOrders(transaction *Transaction) (orders []*Order) {
-	for _, span := range transaction.Spans {
-		orders = append(orders, b.findOrder(span.Order))
-	}
-	return slices.Compact(orders)
-}
-
 func (b *Book) checkTransaction(transaction *Transaction) error {
 	for _, span := range transaction.Spans {
 		order := b.findOrder(span.Order)
@@ -114,7 +106,7 @@ func (b *Book) checkTransaction(transaction *Transaction) error {
 			return err
 		}
 		rowCount := transaction.CountRows()
-		hasParts := !version.IsCurrent() || len(contents.Orders) == len(b.listOrders(transaction))
+		hasParts := !version.IsCurrent() || len(contents.Orders) > 0
 		hasRows := rowCount > 0 && (contents.Kind == ledger.KindCancel || len(contents.Outputs) == rowCount && hasParts)
 		if contents.Kind.GetClass() != ledger.ClassAccount || contents.Sequence != transaction.Sequence || !hasRows {
 			return errors.New("its contents do not match its rows")
