@@ -33,8 +33,14 @@ func (m *walletModel) waitForFinalStatuses(device *modelDevice) {
 	defer m.closeDevice(device)
 	for start := time.Now(); ; m.advanceTime(slotLength) {
 		var open []string
+		isReplaced := device.GetHealth().IsReplaced
+		if isReplaced && !m.hasForeignEntry(device) {
+			m.runLocked(func() {
+				m.findings["replaced-without-cause"] = fmt.Sprintf("device %d signed every executed transaction", device.id)
+			})
+		}
 		for index, payment := range device.ListPayments() {
-			if payment.Status.IsFinal() || device.GetHealth().IsReplaced {
+			if payment.Status.IsFinal() || isReplaced {
 				continue
 			}
 			open = append(open, fmt.Sprintf("device %d: %s is %s, cancel requested %v", device.id, payment.Key, payment.Status, payment.CancelRequested))
@@ -48,7 +54,11 @@ func (m *walletModel) waitForFinalStatuses(device *modelDevice) {
 				_, _ = device.Cancel(payment.Key)
 			}
 		}
-		executed := m.n.ListExecuted(0)
+		executed, timeout := m.n.ListExecuted(0), livenessTimeout
+		if len(open) == 0 && m.mode == modeAged {
+			// A seller pages back through the entries that drop-records adds after its code, about 13 in two packets.
+			timeout += time.Duration(len(executed)/5) * slotLength
+		}
 		for _, carried := range m.seller.ListCarried() {
 			isExecuted := slices.ContainsFunc(executed, func(t ledger.ExecutedTransaction) bool { return t.ID.String() == carried.ID })
 			// TestKnownIssueCodeOfAnotherKeyGetsNoOutcome covers a code whose key was replaced before it executed.
@@ -59,14 +69,24 @@ func (m *walletModel) waitForFinalStatuses(device *modelDevice) {
 		if len(open) == 0 {
 			return
 		}
-		// A seller pages back through the entries after its code, about 13 in two packets.
-		if time.Since(start) > livenessTimeout+time.Duration(len(executed)/5)*slotLength {
+		if time.Since(start) > timeout {
 			m.runLocked(func() {
 				m.findings["liveness/"+strings.Trim(strings.Fields(open[0])[0], ":")] = strings.Join(open, "; ")
 			})
 			return
 		}
 	}
+}
+
+// hasForeignEntry reports whether the account has executed a transaction that device did not sign.
+func (m *walletModel) hasForeignEntry(device *modelDevice) bool {
+	executed := m.n.ListExecuted(0)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return (len(m.devices) > 1 || m.mode == modeAged) && slices.ContainsFunc(executed, func(transaction ledger.ExecutedTransaction) bool {
+		signing := m.signings[transaction.ID.String()]
+		return signing == nil || signing.device != device
+	})
 }
 
 func (m *walletModel) hasReplacedKey(transactionID string) bool {

@@ -28,6 +28,14 @@ func (f *fixture) requireSteps(isOffline bool, steps ...approvalStep) {
 	}
 }
 
+// newCoverageFixture has format 4 if isOffline, since format 5 admits Repeats only with a KnownHeight.
+func newCoverageFixture(t *testing.T, isOffline bool) *fixture {
+	if isOffline {
+		return newFormat4Fixture(t, 9, 1000)
+	}
+	return newOfficeFixture(t, 9, 1000)
+}
+
 func TestApprovalMustCoverEveryPayoutWithAnEqualRow(t *testing.T) {
 	week := buildRows(1, 5, 2, 5, 3, 5, 4, 5)
 	for name, steps := range map[string][]approvalStep{
@@ -61,7 +69,7 @@ func TestApprovalMustCoverEveryPayoutWithAnEqualRow(t *testing.T) {
 	} {
 		for _, isOffline := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, " ", isOffline), func(t *testing.T) {
-				f := newFormat4Fixture(t, 9, 1000)
+				f := newCoverageFixture(t, isOffline)
 				f.requireSteps(isOffline, approvalStep{"week", "", week, true})
 				f.requireSteps(isOffline, steps...)
 			})
@@ -71,7 +79,7 @@ func TestApprovalMustCoverEveryPayoutWithAnEqualRow(t *testing.T) {
 
 func TestCorrectionGivesNoLaterApprovalACover(t *testing.T) {
 	for _, isOffline := range []bool{false, true} {
-		f, week := newFormat4Fixture(t, 9, 1000), buildRows(1, 5, 2, 5, 3, 5, 4, 5)
+		f, week := newCoverageFixture(t, isOffline), buildRows(1, 5, 2, 5, 3, 5, 4, 5)
 		f.requireSteps(isOffline,
 			approvalStep{"week", "", week, true}, approvalStep{"south", "", buildRows(5, 5), true}, approvalStep{"south", "week", week, true},
 			approvalStep{"next", "week", week, false}, approvalStep{"next", "south", week, false}, approvalStep{"next", "south,week", week, !isOffline})
@@ -102,7 +110,7 @@ func TestApprovalCoversNoRowThatItsNamedPayoutGainedLater(t *testing.T) {
 func TestPayoutOfFormat3CoversTheEarlierOnes(t *testing.T) {
 	f, rows := newFormatFixture(t, chain.Format3, 4, 100), buildRows(1, 5, 2, 5)
 	f.requireSteps(false, approvalStep{"first", "", rows, true}, approvalStep{"second", "first", rows, true}, approvalStep{"other", "", buildRows(3, 5), true})
-	f.setParent(1000, chain.Protocol{})
+	f.setParent(1000, chain.Protocol{Format: chain.Format4})
 	f.requireSteps(true,
 		approvalStep{"third", "first", rows, false}, approvalStep{"third", "second", buildRows(1, 5, 2, 5, 3, 5), false},
 		approvalStep{"third", "second", rows, true}, approvalStep{"fourth", "third", rows, true})
@@ -123,7 +131,7 @@ func TestNameOfAFormat3PayoutCoversItsWholeSeries(t *testing.T) {
 	f.requireSteps(false,
 		approvalStep{"first", "", buildRows(1, 5, 2, 5), true}, approvalStep{"second", "", buildRows(2, 5, 3, 5), true},
 		approvalStep{"other", "", buildRows(1, 7), true}, approvalStep{"third", "", buildRows(3, 5, 4, 5), true})
-	f.setParent(1000, chain.Protocol{})
+	f.setParent(1000, chain.Protocol{Format: chain.Format4})
 	f.requireSteps(true, approvalStep{"fourth", "third", buildRows(1, 5, 4, 5), true}, approvalStep{"fifth", "fourth", buildRows(1, 5, 2, 5), true})
 }
 

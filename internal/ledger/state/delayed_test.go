@@ -199,7 +199,7 @@ func TestDelayedProposalRestoresNoRoleLostInFormat2(t *testing.T) {
 			grant.Role = ledger.RoleAuditor
 		}
 		delayed := f.signRoleChanges(grant)
-		f.setParent(1000, chain.Protocol{})
+		f.setParent(1000, chain.Protocol{Format: chain.Format4})
 		f.requireOutcomes(delayed, expected)
 		f.requireOutcomes(f.signRoleChanges(ledger.RoleChange{Role: grant.Role, Key: derivePublicKey(-9)}), ledger.OutcomeConfirmed)
 	}

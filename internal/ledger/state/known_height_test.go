@@ -29,21 +29,26 @@ func buildIssue(amount, expirySlot uint64) ledger.UnsignedTransaction {
 }
 
 func TestOneOfTwoOpenIssuesExecutesWhateverTheSlots(t *testing.T) {
-	f, issue := newFormat4Fixture(t, 1, 0), buildIssue(30, distantSlot)
-	f.commitInSlots(1000)
-	fromFastClock := issue
-	fromFastClock.RepeatSlot = 5000
-	first, others := f.signOnline(issue), []ledger.Transaction{f.signOnline(issue), f.signUnsigned(issue), f.signUnsigned(fromFastClock)}
-	f.commitInSlots(400)
-	f.requireOutcomes(first, ledger.OutcomeConfirmed)
-	f.commitInSlots(402, 403)
-	for _, other := range others {
-		f.requireOutcomes(other, ledger.OutcomeRepeatsEarlier)
+	for _, format := range []chain.Format{chain.Format4, chain.Format5} {
+		f, issue := newFormatFixture(t, format, 1, 0), buildIssue(30, distantSlot)
+		f.commitInSlots(1000)
+		fromFastClock := issue
+		fromFastClock.RepeatSlot = 5000
+		first, others := f.signOnline(issue), []ledger.Transaction{f.signOnline(issue), f.signUnsigned(issue)}
+		if format == chain.Format4 { // It admits an issue with a RepeatSlot.
+			others = append(others, f.signUnsigned(fromFastClock))
+		}
+		f.commitInSlots(400)
+		f.requireOutcomes(first, ledger.OutcomeConfirmed)
+		f.commitInSlots(402, 403)
+		for _, other := range others {
+			f.requireOutcomes(other, ledger.OutcomeRepeatsEarlier)
+		}
+		f.requireOutcomes(f.signOnline(issue), ledger.OutcomeConfirmed)
+		issue.KnownHeight = f.state.GetSummary().Height + 1
+		f.requireOutcomes(f.signUnsigned(issue), ledger.OutcomeUnknownBlock)
+		f.requireBalances(60)
 	}
-	f.requireOutcomes(f.signOnline(issue), ledger.OutcomeConfirmed)
-	issue.KnownHeight = f.state.GetSummary().Height + 1
-	f.requireOutcomes(f.signUnsigned(issue), ledger.OutcomeUnknownBlock)
-	f.requireBalances(60)
 }
 
 func TestRedemptionNeedsAnAcknowledgementOfARecentEqualOne(t *testing.T) {
@@ -95,7 +100,7 @@ func TestOpenIssueOfFormat3KeepsItsResultAcrossTheUpgrade(t *testing.T) {
 		f.commitBlock()
 	}
 	for _, slot := range []uint64{11, 300} {
-		f.setParent(slot, chain.Protocol{FormatHeight: 4})
+		f.setParent(slot, chain.Protocol{Format: chain.Format4, FormatHeight: 4})
 		f.commitBlock()
 		f.reloadSnapshot()
 	}

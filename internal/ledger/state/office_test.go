@@ -53,7 +53,11 @@ func (f *fixture) reloadSnapshot() {
 
 // setParent sets the slot of the last block, and the protocol of the next.
 func (f *fixture) setParent(slot uint64, protocol chain.Protocol) {
-	protocol.Format, protocol.Parameters = cmp.Or(protocol.Format, max(f.genesis.Format, chain.Format4)), new(chain.GetDefaultParameters(""))
+	defaultFormat := chain.CurrentFormat
+	if f.state.next.protocol.Format == chain.Format4 { // Such a test signs forms that no later format admits.
+		defaultFormat = chain.Format4
+	}
+	protocol.Format, protocol.Parameters = cmp.Or(protocol.Format, defaultFormat), new(chain.GetDefaultParameters(""))
 	f.state.SetParent(chain.Header{Slot: slot}, &chain.Roster{Protocol: protocol})
 }
 
@@ -197,25 +201,30 @@ func (f *fixture) signFreeze(kind ledger.Kind, account uint32, key ed25519.Priva
 }
 
 func TestUnfreezeLiftsOnlyAFreezeThatItsSignerKnew(t *testing.T) {
-	f := newFormat4Fixture(t, 2, 0)
-	signUnfreeze := func() ledger.Transaction { return f.signFreeze(ledger.KindUnfreeze, 0, approverKeys[0]) }
-	f.commitBlock(f.signFreeze(ledger.KindFreeze, 0, registrarKey))
-	control, beforeReload, afterReload := signUnfreeze(), signUnfreeze(), signUnfreeze()
-	f.commitBlock(f.signFreeze(ledger.KindFreeze, 1, registrarKey))
-	f.requireOutcomes(control, ledger.OutcomeConfirmed)
+	for _, format := range []chain.Format{chain.Format4, chain.Format5} {
+		f := newFormatFixture(t, format, 2, 0)
+		f.commitBlock()
+		signUnfreeze := func() ledger.Transaction { return f.signFreeze(ledger.KindUnfreeze, 0, approverKeys[0]) }
+		f.commitBlock(f.signFreeze(ledger.KindFreeze, 0, registrarKey))
+		control, beforeReload, afterReload := signUnfreeze(), signUnfreeze(), signUnfreeze()
+		f.commitBlock(f.signFreeze(ledger.KindFreeze, 1, registrarKey))
+		f.requireOutcomes(control, ledger.OutcomeConfirmed)
 
-	f.commitBlock(f.signFreeze(ledger.KindFreeze, 0, registrarKey))
-	f.requireOutcomes(beforeReload, ledger.OutcomeFrozenLater)
-	f.reloadSnapshot()
-	f.requireOutcomes(afterReload, ledger.OutcomeFrozenLater)
-	f.requireOutcomes(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindUnfreeze}), ledger.OutcomeFrozenLater)
+		f.commitBlock(f.signFreeze(ledger.KindFreeze, 0, registrarKey))
+		f.requireOutcomes(beforeReload, ledger.OutcomeFrozenLater)
+		f.reloadSnapshot()
+		f.requireOutcomes(afterReload, ledger.OutcomeFrozenLater)
+		if format == chain.Format4 { // It admits an unfreeze without a KnownHeight.
+			f.requireOutcomes(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindUnfreeze}), ledger.OutcomeFrozenLater)
+		}
 
-	// Within one block, the freeze prevails.
-	f.commitBlock(signUnfreeze(), f.signFreeze(ledger.KindFreeze, 0, registrarKey))
-	if account, _ := f.state.GetAccount(0); !account.Frozen {
-		t.Fatal("the account is not frozen")
+		// Within one block, the freeze prevails.
+		f.commitBlock(signUnfreeze(), f.signFreeze(ledger.KindFreeze, 0, registrarKey))
+		if account, _ := f.state.GetAccount(0); !account.Frozen {
+			t.Fatal("the account is not frozen")
+		}
+		f.requireOutcomes(signUnfreeze(), ledger.OutcomeConfirmed)
 	}
-	f.requireOutcomes(signUnfreeze(), ledger.OutcomeConfirmed)
 }
 
 func TestRegistrarCannotOverrideAnApproverOrFreezeTheOffice(t *testing.T) {
@@ -241,26 +250,31 @@ func TestRegistrarCannotOverrideAnApproverOrFreezeTheOffice(t *testing.T) {
 
 // The validator that receives an approver's freeze passes its unsigned bytes to a registrar, which signs them too.
 func TestRegistrarCannotTakeTheIDOfAnApproversFreeze(t *testing.T) {
-	f := newFormat4Fixture(t, 2, 100)
-	byApprover := f.signFreeze(ledger.KindFreeze, 0, approverKeys[0])
-	contents, err := byApprover.Decode()
-	requireNoError(t, err)
-	byRegistrar, err := contents.Sign(f.genesis.ID(), registrarKey)
-	requireNoError(t, err)
-	f.requireOutcomes(byRegistrar, ledger.OutcomeConfirmed)
-	f.commitBlock(byApprover)
+	for _, format := range []chain.Format{chain.Format4, chain.Format5} {
+		f := newFormatFixture(t, format, 2, 100)
+		f.commitBlock()
+		byApprover := f.signFreeze(ledger.KindFreeze, 0, approverKeys[0])
+		contents, err := byApprover.Decode()
+		requireNoError(t, err)
+		byRegistrar, err := contents.Sign(f.genesis.ID(), registrarKey)
+		requireNoError(t, err)
+		f.requireOutcomes(byRegistrar, ledger.OutcomeConfirmed)
+		f.commitBlock(byApprover)
 
-	index, isExecuted := f.state.FindRecord(byApprover.ComputeID())
-	if !isExecuted || len(f.state.GetSystem().Records[index].Outcomes) > 0 {
-		t.Fatal("expected a confirmed record for the approver's transaction ID")
+		index, isExecuted := f.state.FindRecord(byApprover.ComputeID())
+		if !isExecuted || len(f.state.GetSystem().Records[index].Outcomes) > 0 {
+			t.Fatal("expected a confirmed record for the approver's transaction ID")
+		}
+		f.requireOutcomes(f.signFreeze(ledger.KindUnfreeze, 0, registrarKey), ledger.OutcomeApproverNeeded)
+		if executed := f.commitBlock(byApprover, byRegistrar); len(executed) > 0 {
+			t.Errorf("%d transactions executed twice", len(executed))
+		}
+		if format == chain.Format4 {
+			// An ID that any registrar could take has no more than a registrar's authority.
+			unbound := f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindUnfreeze}, approverKeys[0])
+			f.requireOutcomes(unbound, ledger.OutcomeApproverNeeded)
+		}
 	}
-	f.requireOutcomes(f.signFreeze(ledger.KindUnfreeze, 0, registrarKey), ledger.OutcomeApproverNeeded)
-	if executed := f.commitBlock(byApprover, byRegistrar); len(executed) > 0 {
-		t.Errorf("%d transactions executed twice", len(executed))
-	}
-	// An ID that any registrar could take has no more than a registrar's authority.
-	unbound := f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindUnfreeze}, approverKeys[0])
-	f.requireOutcomes(unbound, ledger.OutcomeApproverNeeded)
 }
 
 func TestRoleChangesApplyFromTheNextBlock(t *testing.T) {
@@ -325,7 +339,7 @@ func TestFormat1OfficeStateIsConverted(t *testing.T) {
 	replayed := f.state
 	f.reloadSnapshot()
 	for _, f.state = range []*State{replayed, f.state} {
-		f.setParent(1000, chain.Protocol{})
+		f.setParent(1000, chain.Protocol{Format: chain.Format4})
 	}
 	converted := replayed.Execute(2, nil, testMaxBodyBytes)
 	if f.commitBlock(); f.state.GetSummary().SystemRoot != converted.SystemRoot {

@@ -234,15 +234,19 @@ func TestOpenPayoutSurvivesTheUpgradeAndPaysNoRowTwice(t *testing.T) {
 	}
 }
 
-// TestPayoutsConserveMoney interleaves approvals of every format with payments, reversals and closures.
+// TestPayoutsConserveMoney interleaves approvals of every format with payments, reversals, closures and the upgrade to format 5.
 func TestPayoutsConserveMoney(t *testing.T) {
 	const accountCount, openingBalance = 5, 20
 	rapid.Check(t, func(t *rapid.T) {
 		f, names := newFormat4Fixture(t, accountCount, openingBalance), []string{"a", "b"}
 		drawAccount := func() uint32 { return rapid.Uint32Range(0, accountCount-1).Draw(t, "account") }
 		drawAmount := func() uint64 { return rapid.SampledFrom([]uint64{3, 9}).Draw(t, "amount") }
+		upgradeStep := rapid.IntRange(1, 40).Draw(t, "upgradeStep")
 		var pending []ledger.Transaction
-		for range 40 {
+		for step := range 40 {
+			if step == upgradeStep {
+				f.setParent(0, chain.Protocol{Format: chain.Format5, FormatHeight: uint64(step + 1)})
+			}
 			name := rapid.SampledFrom(names).Draw(t, "name")
 			rows := buildRows(2, drawAmount(), 3+uint64(drawAccount()), drawAmount())
 			switch operation := rapid.IntRange(0, 19).Draw(t, "operation"); {
@@ -255,7 +259,7 @@ func TestPayoutsConserveMoney(t *testing.T) {
 				pending = append(pending, f.signReversal(name, 2, drawAccount(), drawAmount()))
 			case operation < 19:
 				pending = append(pending, f.signClosure(name))
-			default:
+			case step < upgradeStep:
 				pending = append(pending, f.signUnsigned(ledger.UnsignedTransaction{
 					Kind: ledger.KindApprovePayout, Payout: ledger.DerivePayoutID(name), Payers: []uint32{0}, Outputs: rows,
 				}))

@@ -147,7 +147,7 @@ func TestOldProposalDoesNotRepeatAnIssueOrRedemption(t *testing.T) {
 				})
 			}
 			equal, other := signChange(expirySlot, 0, 30), signChange(expirySlot, 0, 20)
-			f.setParent(1000, chain.Protocol{})
+			f.setParent(1000, chain.Protocol{Format: chain.Format4})
 			f.requireOutcomes(signChange(distantSlot, 1000, 30), ledger.OutcomeConfirmed)
 			f.requireOutcomes(other, ledger.OutcomeConfirmed)
 			f.requireOutcomes(equal, ledger.OutcomeRepeatsEarlier)
@@ -319,7 +319,7 @@ func TestOpenIssueOfFormat2DoesNotExecuteAfterAnEqualOne(t *testing.T) {
 			f, contents := newFormatFixture(t, format, 1, 100), ledger.UnsignedTransaction{Kind: kind, Outputs: buildRows(0, 30)}
 			first, second := f.signUnsigned(contents), f.signUnsigned(contents)
 			f.requireOutcomes(first, ledger.OutcomeConfirmed)
-			f.setParent(1000, chain.Protocol{})
+			f.setParent(1000, chain.Protocol{Format: chain.Format4})
 			f.requireOutcomes(second, ledger.OutcomeMayRepeat)
 			f.reloadSnapshot()
 			contents.ExpirySlot = distantSlot
