@@ -39,13 +39,27 @@ The price of the second choice is one case that waiting for everyone catches: 47
   within that height can replace it. That is the fault model's own bound, so the claim is stated for the block before a certified one.
 - *The claim holds for every way to become trusted.* A trusted third shares only one validator with a certificate. The claim is about confirmation by a supermajority alone.
 - *The simulator's check of the 47% also checks the four-fifths.* With 20 to 22 members, a mutation to three-quarters took 144 seeds to find, since most of its runs also exceeded 47%. The check now also requires that four-fifths run; the mutation took 61.
-- *The benchmark sees every block.* All monitors sample at the same even second, so they missed a first block that the next followed within 2 s. The summary now counts blocks by height.
+- *The benchmark sees every block.* All monitors sample at the same even second, so they missed a first block that the next followed within 2 s. The summary now counts the blocks of the ledger.
 
 ## Simulation
 
 A blackout run costs about 1.5 s of CPU time, so one seed in 80 draws it, from a random stream of its own that leaves the other seeds as they were.
-SEEDS
+The first 8,000 seeds passed, and so did 600 with `--blackouts`, all in format 4.
 
 ## With real processes
 
-RESULTS
+The case of the problem now saves a block 63 s after the power's return. `blackout.toml` and `shutdown.toml` ran with 240 validators and 60,000 phones on one 32-core machine, once at each commit.
+
+| commit | first block: blackout, shutdown | further blocks until every outcome | what it showed |
+|---|---|---|---|
+| be4cbdd9 | 69.6 s, 63.8 s | 4, 5 | The first two blocks were empty, and the third held 43,000 to 48,000 transactions |
+| 8f91d771 | 68.9 s, 63.7 s | never | Under the new [byte budget](phone-byte-budget.md), a few phones never connected again |
+| 2bbaec55 | 68.9 s, 63.7 s | 4, 4 | 99.95% and 99.7% of the waiting payments had an outcome within three |
+
+The summary of the last blackout said 5, because it took an unobserved block from just before the kill for the first one after it. The figure here is from the record's blocks, which the summary now uses too.
+
+**The target of three blocks is missed by one.** A phone resends once it has seen a block. The first block came too late in its slot for the next packet, so the backlog was in the second block after it.
+A sender with 15 to 29 waiting payments then needs three packets, and some phones on 2G needed two more slots.
+
+**Not built:** ending the wait only early in a slot. That drops the empty block, and would have met the target in both runs by this count, but no payment would be confirmed any sooner.
+A real gain of one slot needs phones that resend before the first block.

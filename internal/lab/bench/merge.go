@@ -153,6 +153,7 @@ func (m *merger) mergeLedger() {
 			m.ledger.Blocks[i].ProposedMs = observedMs
 		}
 	}
+	m.input.SavedBlocks = m.ledger.Blocks
 	m.record.Ledger, m.record.Balances = m.ledger.Transactions, m.ledger.Balances
 }
 

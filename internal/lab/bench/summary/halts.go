@@ -7,7 +7,7 @@ const haltSlotCount = 3
 
 // Halt describes a period without blocks, and the recovery from it.
 type Halt struct {
-	// LastBlockMs is the commit before the halt.
+	// LastBlockMs is the last observed commit before the halt.
 	LastBlockMs int64 `json:"last_block_ms"`
 	// HealedMs is when the last fault was undone during the halt, or LastBlockMs if none was.
 	HealedMs int64 `json:"healed_ms"`
@@ -52,7 +52,7 @@ func (input *Input) summarizeHalts() []Halt {
 		if len(later) > 0 {
 			halt.FirstBlockMs = new(endMs - halt.HealedMs)
 			if height, hasOutcomes := input.findLastOutcomeHeight(endMs, later); hasOutcomes {
-				halt.FurtherBlockCount = new(height - block.Height - 1)
+				halt.FurtherBlockCount = new(height - input.findHaltHeight(block, later[0]) - 1)
 			}
 		}
 		halts = append(halts, halt)
@@ -77,4 +77,15 @@ func (input *Input) findLastOutcomeHeight(endMs int64, blocks []Block) (height u
 		}
 	}
 	return height, true
+}
+
+// findHaltHeight returns the last block before the halt between two observed ones.
+func (input *Input) findHaltHeight(before, after Block) uint64 {
+	height := before.Height
+	for _, saved := range input.SavedBlocks {
+		if saved.Height < after.Height && saved.ProposedMs <= before.CommittedMs+haltSlotCount*input.SlotMs {
+			height = max(height, saved.Height)
+		}
+	}
+	return height
 }

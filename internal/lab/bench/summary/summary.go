@@ -22,9 +22,11 @@ type Input struct {
 	// Payments are in order of arrival.
 	Payments []record.Payment
 	// Samples are in time order for each validator.
-	Samples  []record.Sample
-	Blocks   []Block
-	Coupling Coupling
+	Samples []record.Sample
+	Blocks  []Block
+	// SavedBlocks are those of the ledger. Unlike Blocks, they include the ones that no sample observed.
+	SavedBlocks []record.Block
+	Coupling    Coupling
 	// PhoneBytes were sent and received during PhoneOnlineHours, summed over the phones.
 	PhoneBytes       uint64
 	PhoneOnlineHours float64

@@ -103,6 +103,8 @@ func TestHaltIsMeasuredFromTheLastUndoneFault(t *testing.T) {
 	requireHalts(prefix + "first block 13.0 s later, every outcome within 2 more blocks]")
 	input.Blocks = slices.Delete(input.Blocks, 1, 2)
 	requireHalts(prefix + "first block 23.0 s later, every outcome within 2 more blocks]")
+	input.SavedBlocks = []record.Block{{Height: 1, ProposedMs: 11_000}}
+	requireHalts(prefix + "first block 23.0 s later, every outcome within 1 more blocks]")
 	input.Payments[200].FinalMs = nil
 	requireHalts(prefix + "first block 23.0 s later, and some payments never had an outcome]")
 	input.Blocks = input.Blocks[:1]
