@@ -150,6 +150,27 @@ func (m *accountModel) observeWallet(w *modelWallet) {
 			payment, err := w.GetPayment(order.Key)
 			m.ledger.require(err)
 			m.checkPayment(payment, debt, rows[debt])
+			m.checkAbandoned(w, payment, rows[debt])
+		}
+	}
+}
+
+// checkAbandoned requires that no transaction of w has paid a row that w shows with ReasonWalletReplaced.
+func (m *accountModel) checkAbandoned(w *modelWallet, payment Payment, executed []executedRow) {
+	unshownCounts := map[Output]int{}
+	for _, row := range executed {
+		if row.outcome == ledger.OutcomeConfirmed && w.signedIDs[m.ledger.entries[row.entryIndex].ID] {
+			unshownCounts[convertOutput(row.Output)]++
+		}
+	}
+	for _, row := range payment.Rows {
+		if row.Status == StatusConfirmed || !row.Status.IsFinal() {
+			unshownCounts[row.Output]--
+		}
+	}
+	for _, row := range payment.Rows {
+		if row.Reason == ReasonWalletReplaced && (!w.wallet.book.IsReplaced || unshownCounts[row.Output] > 0) {
+			m.ledger.t.Fatalf("%s shows %+v, and the ledger has %+v", payment.Key, row, executed[:min(len(executed), 20)])
 		}
 	}
 }
@@ -179,6 +200,7 @@ func (m *accountModel) checkPayment(payment Payment, debt *modelDebt, executed [
 		case row.Status == StatusConfirmed:
 			paidCounts[row.Output]--
 			isTrue = paidCounts[row.Output] >= 0
+		case row.Reason == ReasonWalletReplaced: // checkAbandoned covers it.
 		case row.Status == StatusDismissed || row.Reason == ReasonOrderConflict:
 			isTrue = mayBePaid[row.Recipient] || !debt.isList && mayBePaid[Account{}]
 		case row.Status.IsFinal():

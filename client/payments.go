@@ -164,6 +164,8 @@ func (w *wallet) takeSnapshot(order *orderbook.Order) Payment {
 		_, reason := convertOutcome(row.Outcome)
 		if row.IsInherited && row.Status == orderbook.StatusConfirmed {
 			reason = ReasonAlreadyPaid
+		} else if row.IsAbandoned {
+			reason = ReasonWalletReplaced
 		}
 		payment.Rows[index] = Row{convertOutput(row.GetOutput()), convertStatus(row.Status), reason, row.TransactionID, row.IsDropped}
 	}

@@ -167,6 +167,11 @@ func (m *walletModel) checkSafety() {
 		description := fmt.Sprintf("device %d reported row %v as %s, and it executed as %v", final.device.id, final.id, final.row.Status, executions[final.id])
 		outcome, hasExecuted := outcomes[fmt.Sprint(final.row.TransactionID, " ", final.id)]
 		switch _, reason := convertOutcome(outcome); {
+		case final.row.Reason == ReasonWalletReplaced: // It claims only that this device's transactions never pay the row.
+			isOwnPayment := func(e rowExecution) bool { return e.outcome == ledger.OutcomeConfirmed && e.deviceID == final.device.id }
+			if slices.ContainsFunc(executions[final.id], isOwnPayment) {
+				m.findings["false-dismissed"] = description
+			}
 		case final.row.TransactionID == "" && !slices.ContainsFunc(executions[final.id], func(e rowExecution) bool { return e.explainsReason(final.device, final.row.Reason) }),
 			final.row.TransactionID != "" && (!hasExecuted || reason != final.row.Reason):
 			m.findings["false-outcome"] = description

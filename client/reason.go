@@ -40,6 +40,9 @@ const (
 	// ReasonCodeVoid means that the payer cancelled a carried code, or used its sequence number for another payment.
 	// A code is also void if another wallet has taken the account over, or if an earlier release signed it.
 	ReasonCodeVoid Reason = "code_void"
+	// ReasonWalletReplaced comes with StatusDismissed. This wallet has not paid the row and never will, because it is
+	// replaced. The ledger has not refused the row: another wallet that has or enters the same key can pay it, or have paid it.
+	ReasonWalletReplaced Reason = "wallet_replaced"
 	// ReasonOther stands for a reason that this version does not know.
 	ReasonOther Reason = "other"
 )
@@ -64,7 +67,7 @@ var outcomesByReason = map[Reason]ledger.Outcome{
 
 // ListReasons returns every Reason, sorted.
 func ListReasons() []Reason {
-	reasons := append(slices.Collect(maps.Keys(outcomesByReason)), ReasonCodeVoid, ReasonOther)
+	reasons := append(slices.Collect(maps.Keys(outcomesByReason)), ReasonCodeVoid, ReasonWalletReplaced, ReasonOther)
 	slices.Sort(reasons)
 	return reasons
 }
@@ -79,6 +82,8 @@ func (r Reason) Describe() string {
 		return ""
 	case ReasonCodeVoid:
 		return "the code was cancelled or has expired, and can no longer pay"
+	case ReasonWalletReplaced:
+		return "this wallet is replaced; only another one that has or enters the same ID can pay it, or have paid it"
 	}
 	return "the ledger rejected it"
 }

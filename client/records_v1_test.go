@@ -146,8 +146,8 @@ func TestOlderCopyOfVersion1StopsBeforeItPaysWhatALaterOneMayHavePaid(t *testing
 		phone := store.open()
 		phone.waitUntilReplaced()
 		n.expectSpentFinally(106)
-		phone.waitForStatus("queued", StatusUnconfirmed, 0)
-		phone.waitForStatus("signed", StatusUnconfirmed, 0)
+		phone.waitForStatus("queued", StatusDismissed, 0)
+		phone.waitForStatus("signed", StatusDismissed, 0)
 	})
 }
 
@@ -186,7 +186,7 @@ func TestPendingTransactionOfVersion1DoesNotRepeatWhatAnUpgradedCopyDid(t *testi
 				expected, expectedSpent := StatusConfirmed, uint64(100)
 				if backupResult != StatusQueued {
 					phone := backup.open()
-					if expected = StatusUnconfirmed; backupResult == StatusCancelled {
+					if expected = StatusDismissed; backupResult == StatusCancelled {
 						phone.requestCancel("rent")
 						expectedSpent = 0
 					}

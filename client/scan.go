@@ -37,7 +37,9 @@ func (w *wallet) applySentPage(packet uint64, proven provenPage, isNew bool) (is
 	}
 	if w.book.IsReplaced && !wasReplaced {
 		for _, order := range w.book.Orders {
-			w.notifyPayment(order)
+			if order.HasPendingRow() { // The commit reports the others.
+				w.notifyPayment(order)
+			}
 		}
 	}
 	if scan := w.queries.scan; scan != nil && result.IsComplete && (scan.proof.Sent.Count <= w.book.Base.Count || w.book.IsReplaced) {

@@ -107,7 +107,7 @@ func TestReplacedPhoneSaysSoAndStops(t *testing.T) {
 		lost.restoreOnline(lost.config.Store).waitUntilReplaced()
 		time.Sleep(settleTimeout)
 		for range 2 {
-			for key, expected := range map[string]Status{"executed": StatusConfirmed, "code": StatusUnconfirmed, "queued": StatusUnconfirmed} {
+			for key, expected := range map[string]Status{"executed": StatusConfirmed, "code": StatusDismissed, "queued": StatusDismissed} {
 				if payment, _ := lost.waitForStatus(key, expected, 0); payment.Code != "" || payment.NeedsCode {
 					n.t.Errorf("payment %q offers a code", key)
 				}
@@ -128,6 +128,38 @@ func TestReplacedPhoneSaysSoAndStops(t *testing.T) {
 			lost.start()
 		}
 		n.ExpectSpent(0, 100)
+	})
+}
+
+func TestReplacedPhoneLearnsThatItsLatePaymentIsVoid(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		lost := n.connectPhone(0, lossless)
+		lost.payAndConfirm("before", newOutput(2, 1))
+		successor := n.restoreFromPhrase(0)
+		successor.payAndConfirm("takeover", newOutput(2, 2))
+		lost.pay("late", newOutput(2, 21))
+		payment, _ := lost.waitForStatus("late", StatusDismissed, recoveryTimeout)
+		n.expectRows(payment, "dismissed/wallet_replaced")
+		n.ExpectSpent(0, 3)
+		successor.payAndConfirm("late", newOutput(2, 21))
+		n.ExpectSpent(0, 24)
+	})
+}
+
+// A copy of the files takes no number far ahead, so it closes none of the original's but those that it uses.
+func TestCodeOfAReplacedWalletIsUnconfirmedWhileItCanExecute(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		original, seller := n.connectPhone(0, lossless), n.connectPhone(1, lossless)
+		original.checkBalance()
+		original.signCode("void", newOutput(1, 7), "")
+		code := original.signCode("open", newOutput(1, 9), "")
+		n.addEntries(1)
+		n.Require(original.RequestBalance())
+		original.waitForStatus("void", StatusDismissed, recoveryTimeout)
+		original.waitForStatus("open", StatusUnconfirmed, 0)
+		seller.carry(code, StatusConfirmed, recoveryTimeout)
+		n.Require(original.RequestBalance())
+		original.waitForStatus("open", StatusConfirmed, recoveryTimeout)
 	})
 }
 
@@ -262,8 +294,13 @@ func TestStaleCopyPaysNothingThatTheLedgerHasForgotten(t *testing.T) {
 		phone.restoreOnline(backup).requestCancel("cancelled")
 		phone.waitUntilReplaced()
 		n.expectSpentFinally(107)
-		phone.waitForStatus("paid", StatusUnconfirmed, 0)
-		phone.waitForStatus("cancelled", StatusUnconfirmed, 0)
+		for _, payment := range phone.ListPayments() { // Whichever leaves first stops the wallet, too far behind to read its outcome.
+			expected := "unconfirmed"
+			if payment.Rows[0].TransactionID == "" {
+				expected = "dismissed/wallet_replaced"
+			}
+			n.expectRows(payment, expected)
+		}
 	})
 }
 

@@ -73,7 +73,8 @@ const (
 	// StatusSent means signed, for this phone or a carrier to send, with no verified outcome yet.
 	StatusSent Status = "sent"
 	// StatusUnconfirmed means no verified outcome within the network's timeout (60 s by default).
-	// The client keeps resending, and the payment may already have executed. Each open row of a replaced wallet has it too.
+	// The client keeps resending, and the payment may already have executed. In a replaced wallet, each row whose
+	// transaction may have executed or still can has it too.
 	StatusUnconfirmed Status = "unconfirmed"
 	// StatusConfirmed means proven to have moved the money.
 	StatusConfirmed Status = "confirmed"
@@ -84,7 +85,7 @@ const (
 	// StatusHeld means that an earlier release kept the row back, because another copy of the wallet may have paid it.
 	// Nothing is sent: Client.Retry pays it, and Client.Cancel dismisses it.
 	StatusHeld Status = "held"
-	// StatusDismissed means not paid by this wallet, because the money may have moved before.
+	// StatusDismissed means not paid by this wallet, because the money may have moved before, or with ReasonWalletReplaced.
 	StatusDismissed Status = "dismissed"
 )
 
@@ -125,6 +126,7 @@ type Row struct {
 	Output
 	Status Status `json:"status"`
 	// Reason is set for StatusRejected, and is ReasonAlreadyPaid for a confirmed row that an earlier attempt or another wallet paid.
+	// A dismissed row can have ReasonWalletReplaced.
 	Reason Reason `json:"reason,omitempty"`
 	// TransactionID is the hexadecimal id of the transaction that holds the row, or empty if none is signed.
 	TransactionID string `json:"transaction_id,omitempty"`

@@ -48,7 +48,7 @@ format 5 is therefore void, and any proof from such a block that lacks it shows 
   below the `end` of that prefix + 64. At most 191 other entries can then execute between the prefix and that transaction, so the
   ledger remembers all that the signer did not know.
 - **W3. Stop.** An active wallet that sees a sent entry which it did not sign stops for good, and says that it is replaced. It signs no
-  further transaction, and still reads the outcomes of those that it has signed.
+  further transaction, and still reads the outcomes of those that it has signed. It dismisses each row without an open transaction.
 - **W4. Takeover.** A restored wallet reads one statement, and numbers its transactions from `end` + a random 512 to 4,031. The first
   of them to execute closes the numbers that the old phone can have signed, and makes this wallet active. That can be a purchase, so
   the wallet can sign a code at once. It tolerates the entries before that one, and stops if another wallet closes its numbers first.

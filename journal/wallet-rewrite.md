@@ -77,3 +77,16 @@ Tests of re-runs by amount (`MayBeRerun`), of `ListOtherPayments` and of tag col
 
 Three tests changed their workload because the encoding did. The slow store gets single payments, since 30 lists of two rows no longer fit a packet. The list of 250 rows has distinct recipients.
 The long list has wide amounts in place of repeated recipients. `TestRandomOperations` now makes the ledger forget with 384 real entries, and its liveness timeout grows by the pages that a seller must then read.
+
+## What a replaced wallet says about its open rows
+
+An old phone usually learns that it is replaced from a payment, whose number the takeover has closed. On real processes that payment read "Unconfirmed. The money may have moved" for good,
+although the wallet held the proof that it was void. A payment from the page has a random ID, so the advice to repeat it on the new phone was of no use.
+
+| status of a row without an open transaction | why not |
+|---|---|
+| `unconfirmed`, as before | It never ends, and forbids paying in another way |
+| `cancelled` or `rejected` | Those bind every copy, and the ledger has no such record. Three tests have a backup whose queued row the original has paid |
+| **`dismissed`, with `ReasonWalletReplaced`** | Chosen. It claims only that this wallet's transactions never pay the row, which both random tests now check |
+
+The command also stopped following a payment once the wallet was replaced, which is before the wallet has read whether its transaction executed. It now waits as for any other payment.

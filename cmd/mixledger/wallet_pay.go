@@ -64,6 +64,8 @@ func (f *paymentFlags) followPayment(ctx context.Context, command wallet.Command
 		return errors.Join(fmt.Errorf("the payment is a code; mixledger wallet status %[1]s prints it, and wallet send %[1]s sends it", wallet.QuoteText(summary.Key)), err)
 	case summary.Status == client.StatusHeld:
 		return errors.Join(newHeldError(summary.Key), err)
+	case summary.IsAbandoned:
+		return errors.Join(client.ErrReplaced, err)
 	case slices.ContainsFunc(summary.Rows, wallet.IsForgotten):
 		return errors.Join(wallet.NewError(wallet.KindForgottenKey, "error.key_may_be_forgotten"), err)
 	case command.Order.HasDefaultName && summary.EarlierCount > 0 && !command.Order.ContinuesLatestList:

@@ -63,7 +63,7 @@ func NewControlHandler(session *Session, updates *Updates) http.Handler {
 			return
 		}
 		// A write error means that the caller has disconnected.
-		for json.NewEncoder(writer).Encode(reply) == nil && command.Follow && isInProgress(reply.Payment) && !reply.Health.IsReplaced {
+		for json.NewEncoder(writer).Encode(reply) == nil && command.Follow && isInProgress(reply.Payment) {
 			_ = http.NewResponseController(writer).Flush()
 			select {
 			case update := <-changes:
@@ -171,7 +171,7 @@ func FollowPayment(ctx context.Context, directory string, command Command, timeo
 	}
 	err = readReply()
 	defer time.AfterFunc(timeout, cancel).Stop()
-	for err == nil && timeout > 0 && !latest.IsOffline && !latest.Health.IsReplaced && isInProgress(latest.Payment) {
+	for err == nil && timeout > 0 && !latest.IsOffline && isInProgress(latest.Payment) {
 		if err = readReply(); err != nil && streamContext.Err() != nil {
 			return latest, context.Cause(ctx) // nil after the timeout
 		}

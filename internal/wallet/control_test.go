@@ -3,6 +3,7 @@ package wallet
 import (
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,11 +12,16 @@ import (
 )
 
 // queuingClient queues every order and keeps no history. Calls that list or look up payments panic.
-type queuingClient struct{ Client }
+type queuingClient struct {
+	Client
+	isReplaced *atomic.Bool
+}
 
 func (queuingClient) GetBalance() client.Balance    { return client.Balance{} }
 func (queuingClient) ListCarried() []client.Carried { return nil }
-func (queuingClient) GetHealth() client.Health      { return client.Health{} }
+func (c queuingClient) GetHealth() client.Health {
+	return client.Health{IsReplaced: c.isReplaced != nil && c.isReplaced.Load()}
+}
 func (queuingClient) Pay(order client.Order) (client.Payment, error) {
 	return client.Payment{Key: order.Key, Status: client.StatusQueued}, nil
 }
@@ -49,6 +55,26 @@ func TestFollowPaymentNeedsNoHistory(t *testing.T) {
 	reply, err := FollowPayment(t.Context(), wallet.Directory, command, time.Hour, func(*Reply) { _ = server.Close() })
 	if err == nil || reply == nil {
 		t.Errorf("a stopped wallet gave %+v, %v; expected the last reply and an error", reply, err)
+	}
+}
+
+// The wallet learns that it is replaced before it has read whether its transaction executed.
+func TestFollowPaymentWaitsForTheOutcomeOfAReplacedWallet(t *testing.T) {
+	wallet, queuing := &Wallet{Directory: t.TempDir()}, queuingClient{isReplaced: new(atomic.Bool)}
+	listener := must(wallet.ListenControl(t.Context()))
+	var updates Updates
+	server := &http.Server{Handler: NewControlHandler(&Session{Client: queuing}, &updates)}
+	go func() { _ = server.Serve(listener) }()
+	defer server.Close()
+
+	command := Command{Action: ActionPay, Key: "bread", Order: Order{Key: "bread", Outputs: []ledger.Output{{Recipient: 1, Amount: 5}}}}
+	next := map[client.Status]client.Status{client.StatusQueued: client.StatusUnconfirmed, client.StatusUnconfirmed: client.StatusDismissed}
+	reply, err := FollowPayment(t.Context(), wallet.Directory, command, time.Hour, func(reply *Reply) {
+		queuing.isReplaced.Store(true)
+		updates.Publish(client.Payment{Key: command.Key, Status: next[reply.Payment.Status]})
+	})
+	if err != nil || reply.Payment.Status != client.StatusDismissed {
+		t.Errorf("FollowPayment returned %+v, %v; expected the dismissed payment", reply, err)
 	}
 }
 

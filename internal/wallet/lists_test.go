@@ -35,6 +35,17 @@ func TestRepeatedListPaysOnlyWhatIsUnpaid(t *testing.T) {
 	})
 }
 
+func TestTotalOfAListExcludesThePaidRowsThatItsFileHasDropped(t *testing.T) {
+	runPayer(t, func(t *testing.T, p *testPayer) {
+		p.payOrder(buildListOrder("list", 1, 2, 3))
+		unlisted := p.GetSnapshot().computeUnlisted()
+		requireNotice(t, p.payOrder(buildListOrder("list", 1)), "list: 0.10 XTS to "+ledger.FormatAccount(1), "also paid 0.20 XTS")
+		if actual := p.GetSnapshot().computeUnlisted(); actual != unlisted {
+			t.Errorf("the unlisted amount is %d, expected %d", actual, unlisted)
+		}
+	})
+}
+
 func TestCorrectionOfAPaidAmountPaysNothing(t *testing.T) {
 	runPayer(t, func(t *testing.T, p *testPayer) {
 		p.payOrder(buildListOrder("list", 1, 2))
@@ -314,7 +325,9 @@ func TestReplacedWalletSaysSoAndPaysNothing(t *testing.T) {
 		successor.restoreFromPhrase()
 		must(successor.executeCommand(Command{Action: ActionTakeOver}))
 		p.network.WaitUntil("the takeover", repeatWindow, func() bool { return !successor.Client.GetHealth().IsTakingOver })
-		requireNotice(t, p.payOrder(buildListOrder("late", 2)), "Another phone")
+		p.payOrder(buildListOrder("late", 2))
+		p.network.WaitUntil("the final status", repeatWindow, func() bool { return must(p.Client.GetPayment("late")).Status.IsFinal() })
+		requireNotice(t, p.GetOverview().Summarize(must(p.Client.GetPayment("late"))), "Not paid here", "it never will")
 		for _, action := range []Action{ActionPay, ActionCreateSale, ActionCancel, ActionTakeOver} {
 			_, err := p.executeCommand(Command{Action: action, Key: "list", Order: buildListOrder("list", 1)})
 			if err == nil || !strings.Contains(FormatError(err), "restore it from the recovery phrase") {

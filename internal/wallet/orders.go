@@ -104,6 +104,9 @@ func IsUnpaid(row client.Row) bool {
 // IsForgotten reports whether the ledger refused row because it may have forgotten its ID.
 func IsForgotten(row client.Row) bool { return row.Reason == client.ReasonKeyMayBeForgotten }
 
+// IsAbandoned reports whether this wallet has not paid row and never will, because it is replaced.
+func IsAbandoned(row client.Row) bool { return row.Reason == client.ReasonWalletReplaced }
+
 // isMismatch reports whether the row's ID or payout has paid another amount.
 func isMismatch(reason client.Reason) bool {
 	return reason == client.ReasonPaidOtherAmount || reason == client.ReasonOrderConflict

@@ -19,7 +19,8 @@ func (s Snapshot) computeUnlisted() int64 {
 	}
 	for _, payment := range s.Payments {
 		if len(payment.PayoutID) == 0 {
-			unlisted += int64(tallyRows(payment.Rows).paidTotal)
+			tally := tallyRows(payment.Rows)
+			unlisted += int64(tally.paidTotal + tally.droppedTotal)
 		}
 	}
 	return unlisted

@@ -41,6 +41,7 @@ var (
 	noticeMoved       = noticeKind{"Carried", "status.moved", ToneWarning}
 	noticeOtherAmount = noticeKind{"Mismatched", "status.other_amount", ToneWarning}
 	noticeForgotten   = noticeKind{"Not sent", "status.may_be_paid", ToneWarning}
+	noticeAbandoned   = noticeKind{"Not paid here", "status.not_paid_here", ToneWarning}
 	noticeUnconfirmed = noticeKind{"Unconfirmed", "status.no_answer", ToneWarning}
 
 	// statusNotices has the detail "detail." followed by the status.
@@ -75,6 +76,8 @@ type Summary struct {
 	// Total is what moved if the outcome is proven, and otherwise what was asked for.
 	Total        string
 	Requested    string // what was asked for, if it is not Total
+	DroppedTotal string // what moved for rows that the list no longer has, if anything; Total excludes it
+	IsAbandoned  bool   // a row satisfies the function IsAbandoned
 	PayoutName   string
 	EarlierCount int  // rows that an earlier attempt or another payer has paid
 	IsSettled    bool // every recipient has the money, from this payment or an earlier one
@@ -90,23 +93,25 @@ func (s Summary) FormatTotal() string {
 	return s.Total
 }
 
-// rowTally counts the outcomes of a payment's rows. A dropped row counts only with the money that it has moved.
+// rowTally counts the outcomes of a payment's rows. A dropped row counts only in droppedTotal, with the money that it has moved.
 type rowTally struct {
 	// paidTotal has moved under the payment's ID, and newTotal in its latest attempt.
-	total, paidTotal, newTotal            uint64
-	rowCount, paidCount, alreadyPaidCount int
-	reasons                               []client.Reason // distinct
+	total, paidTotal, newTotal, droppedTotal uint64
+	rowCount, paidCount, alreadyPaidCount    int
+	reasons                                  []client.Reason // distinct
 }
 
 func tallyRows(rows []client.Row) (tally rowTally) {
 	for _, row := range rows {
+		var paid uint64
 		if row.Status == client.StatusConfirmed && row.Reason != client.ReasonAlreadyPaidInPayout {
-			tally.paidTotal += row.Amount
+			paid = row.Amount
 		}
 		if row.IsDropped {
+			tally.droppedTotal += paid
 			continue
 		}
-		tally.rowCount, tally.total = tally.rowCount+1, tally.total+row.Amount
+		tally.rowCount, tally.total, tally.paidTotal = tally.rowCount+1, tally.total+row.Amount, tally.paidTotal+paid
 		switch {
 		case IsAlreadyPaid(row):
 			tally.alreadyPaidCount++
@@ -125,9 +130,12 @@ func (s Snapshot) Summarize(payment client.Payment) Summary {
 	summary := Summary{
 		Payment: payment, Recipients: s.translate("accounts", tally.rowCount), PayoutName: s.GetPayoutName(payment),
 		Total: s.FormatAmount(tally.total), EarlierCount: tally.alreadyPaidCount,
-		IsSettled: tally.paidCount+tally.alreadyPaidCount == tally.rowCount,
+		IsSettled: tally.paidCount+tally.alreadyPaidCount == tally.rowCount, IsAbandoned: slices.ContainsFunc(payment.Rows, IsAbandoned),
 		ShowsCode: payment.Code != "" && !payment.Status.IsFinal() && !isInProgress(payment) &&
 			payment.Status != client.StatusHeld,
+	}
+	if tally.droppedTotal > 0 {
+		summary.DroppedTotal = s.FormatAmount(tally.droppedTotal)
 	}
 	if tally.rowCount == 1 {
 		summary.Recipients = slices.DeleteFunc(slices.Clone(payment.Rows), isDropped)[0].Recipient.String()
@@ -217,11 +225,19 @@ func (s Snapshot) describeFinalPayment(summary Summary, tally rowTally) Notice {
 		kind, sentences = noticeOtherAmount, []string{s.translate("detail.mismatched")}
 	case slices.Contains(tally.reasons, client.ReasonKeyMayBeForgotten):
 		kind, sentences = noticeForgotten, nil
+	case summary.IsAbandoned:
+		kind, sentences = noticeAbandoned, nil
 	}
-	if tally.paidCount+tally.alreadyPaidCount == 0 && len(tally.reasons) == 1 {
+	if tally.paidCount+tally.alreadyPaidCount == 0 && len(tally.reasons) == 1 && !summary.IsAbandoned {
 		sentences = append(sentences, s.describeReason(tally.reasons[0]))
 	} else if tally.paidCount+tally.alreadyPaidCount == 0 && len(tally.reasons) > 1 {
 		addSentence("detail.see_rows")
+	}
+	if summary.IsAbandoned {
+		addSentence("detail.abandoned")
+	}
+	if summary.DroppedTotal != "" {
+		addSentence("detail.dropped_total", summary.DroppedTotal)
 	}
 	if slices.Contains(tally.reasons, client.ReasonUnknownPayout) {
 		addSentence("detail.check_payout_name", summary.PayoutName)
@@ -277,6 +293,8 @@ func (s Snapshot) DescribeRow(row client.Row) Notice {
 		kind = noticeOtherAmount
 	case IsForgotten(row):
 		kind = noticeForgotten
+	case IsAbandoned(row):
+		kind = noticeAbandoned
 	}
 	if row.IsDropped {
 		detail = s.translate("detail.dropped")

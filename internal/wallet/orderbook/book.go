@@ -7,7 +7,7 @@
 //
 // An account has one active wallet, and the ledger decides whether an order is paid (journal/one-active-wallet.md):
 //
-//	W1  An order has an ID that every copy derives alike. Only the ledger's outcome makes a row final.  order.go
+//	W1  An order has an ID that every copy derives alike. Only the ledger rejects or cancels a row.     order.go
 //	W2  Rows are signed only with numbers less than ledger.WindowSize above the accounted prefix.       signing.go
 //	W3  An active wallet that sees an entry which it did not sign stops for good.                       settlement.go
 //	W4  A restored wallet signs far above the account's numbers, which closes those of the old one.     account.go

@@ -46,6 +46,8 @@ type Row struct {
 	// IsInherited marks the outcome of an earlier attempt, and IsDropped such a row that this attempt does not have.
 	IsInherited bool `json:"inherited,omitempty"`
 	IsDropped   bool `json:"dropped,omitempty"`
+	// IsAbandoned marks a dismissed row that a replaced wallet has not paid, and for which it has no open transaction.
+	IsAbandoned bool `json:"abandoned,omitempty"`
 
 	// firstPacket is the first one that may hold a new transaction for the row.
 	firstPacket uint64

@@ -73,8 +73,24 @@ func (b *Book) ApplyProof(proof Proof) Result {
 	}
 	b.finishTakeover()
 	b.reviewForgotten(proof.Packet)
+	if b.IsReplaced {
+		b.abandonQueued()
+	}
 	b.state.Set(b.getSigningState(), proof.Packet)
 	return result
+}
+
+// abandonQueued dismisses the queued rows of a replaced wallet, which never signs them. The ledger has no refusal of
+// them, so another wallet can pay their IDs.
+func (b *Book) abandonQueued() {
+	for _, order := range b.Orders {
+		for index := range order.Rows {
+			if row := &order.Rows[index]; row.Status == StatusQueued {
+				b.MarkChanged(order)
+				row.Status, row.IsAbandoned = StatusDismissed, true
+			}
+		}
+	}
 }
 
 // finishWaiting follows a new proof that leaves no entry unexplained.
