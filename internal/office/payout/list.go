@@ -44,6 +44,8 @@ type Options struct {
 	Ignored []string
 	// IsForm words the remedies for the user of a page or an app, who has no command-line flags.
 	IsForm bool
+	// IsTextReference refuses a reference that a workbook stores as a number, and so without leading zeros or a 16th digit.
+	IsTextReference bool
 }
 
 func (o Options) selectRemedy(forCommand, forForm string) string {

@@ -289,6 +289,8 @@ func (r *listReader) parseRecord(current record) {
 	}
 	if current.reference.Kind == sheet.Invalid {
 		r.addProblem(current.number, "reference is %s; format the column as text", current.reference.Value)
+	} else if current.reference.Kind == sheet.Number && r.options.IsTextReference {
+		r.addProblem(current.number, "%s is stored as a number, which can lose digits; format the column as text, and enter it again", r.options.ReferenceColumn)
 	}
 	if len(r.Problems) == problemCount {
 		r.Rows = append(r.Rows, Row{Number: current.number, Output: ledger.Output{Recipient: account, Amount: value}, Reference: current.reference.Value})

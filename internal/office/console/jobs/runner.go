@@ -63,8 +63,8 @@ type Runner struct {
 	running map[int64]Progress // by job ID
 }
 
-// NewRunner returns a runner for store. It stops any interrupted unfreeze. The records may be an old backup, so it queues
-// a check of the office's account and of each payout that they show as incomplete.
+// NewRunner returns a runner for store. It stops any interrupted unfreeze. Commands may have run meanwhile, so it queues
+// a check of the office's account and of each payout that has payable rows.
 func NewRunner(ctx context.Context, config Config, store *records.Store) (*Runner, error) {
 	runner := &Runner{
 		Config: config, store: store, wakeups: make(chan struct{}, 1), copyTurn: make(chan struct{}, 1), running: make(map[int64]Progress),
@@ -73,7 +73,7 @@ func NewRunner(ctx context.Context, config Config, store *records.Store) (*Runne
 		payouts, err := tx.ListPayouts()
 		for _, record := range payouts {
 			if err == nil && record.Subtotals.Sum(payout.StatusPayable).RowCount > 0 {
-				err = tx.AddCheckJob(records.FormatPayoutSubject(record.ID), records.JobCheckPayout, record.ID)
+				err = tx.AddRefreshJob(record.ID)
 			}
 		}
 		_, officeError := tx.AddJob(records.OfficeSubject, records.JobCheckOffice, 0)
@@ -173,7 +173,7 @@ func (r *Runner) executeJob(ctx context.Context, job records.Job) error {
 		execute = (*attempt).submitRequest
 	case records.JobRunPayout:
 		execute = (*attempt).runPayout
-	case records.JobCheckPayout:
+	case records.JobCheckPayout, records.JobRefreshPayout:
 		execute = (*attempt).checkPayout
 	case records.JobGrantImport, records.JobGrantHousehold:
 		key, execute = r.RegistrarKey, (*attempt).grantRequests

@@ -75,8 +75,7 @@ func extractFile(archive *zip.ReadCloser, directory, name string) (digest []byte
 	return digest, err
 }
 
-// Restore creates directory from the backup at backupPath. It ends the backup's sessions and invitations, and stops its
-// pending jobs, since the office may have decided otherwise since.
+// Restore creates directory from the backup at backupPath. See discardStaleState for what it changes.
 func Restore(ctx context.Context, backupPath, directory, passphrase string) error {
 	if _, err := os.Lstat(directory); err == nil {
 		return fmt.Errorf("%s exists and is never replaced; restore to a new directory", directory)
@@ -108,11 +107,33 @@ func Restore(ctx context.Context, backupPath, directory, passphrase string) erro
 		return err
 	}
 	err = store.Update(ctx, func(tx *Tx) error {
-		return errors.Join(tx.execute(`DELETE FROM tokens`), tx.LogEvent("", "restored a backup", filepath.Base(backupPath)),
-			tx.execute(`UPDATE jobs SET state = 'failed', message = 'stopped by the restore of a backup' WHERE state = 'pending'`))
+		return errors.Join(tx.discardStaleState(), tx.LogEvent("", "restored a backup", filepath.Base(backupPath)))
 	})
 	if err = errors.Join(err, store.Close()); err != nil {
 		return err
 	}
 	return os.Rename(temporaryDirectory, directory)
+}
+
+// discardStaleState invalidates what may have changed between a backup and its restore:
+//
+//   - Tokens may have been revoked, and pending jobs countermanded.
+//   - An unsigned request may have executed, and new signatures would execute it again. A signed one keeps its
+//     transactions, which the ledger executes once.
+//   - The bank may have the file of any settlement that can have executed.
+//   - Any row of an open payout may have another status, also a removed or a paid one.
+func (t *Tx) discardStaleState() error {
+	payouts, err := t.ListPayouts()
+	err = errors.Join(err, t.execute(`DELETE FROM tokens;
+		UPDATE jobs SET state = 'failed', message = 'stopped by the restore of a backup' WHERE state = 'pending';
+		UPDATE requests SET state = 'withdrawn', message = 'stopped by the restore of a backup; it may have executed after that backup was made'
+			WHERE state IN ('draft', 'checking', 'waiting') AND first_approver = '';
+		UPDATE settlements SET exported_at = unixepoch() WHERE exported_by = ''
+			AND id IN (SELECT settlement_id FROM requests WHERE state IN ('waiting', 'approved', 'executed'))`))
+	for _, record := range payouts {
+		if !record.IsClosed {
+			err = errors.Join(err, t.AddRefreshJob(record.ID))
+		}
+	}
+	return err
 }

@@ -33,6 +33,7 @@ const (
 	JobSubmitRequest  JobKind = "submit-request"  // a request
 	JobRunPayout      JobKind = "run-payout"      // a payout
 	JobCheckPayout    JobKind = "check-payout"    // a payout
+	JobRefreshPayout  JobKind = "refresh-payout"  // a payout; it is a check that no user waits for
 	JobGrantImport    JobKind = "grant-import"    // an import
 	JobGrantHousehold JobKind = "grant-household" // a household, like the following
 	JobCheckHousehold JobKind = "check-household"
@@ -72,13 +73,9 @@ func (t *Tx) AddJob(subject Subject, kind JobKind, targetID int64) (int64, error
 	return queryValue[int64](t, `INSERT INTO jobs (subject, kind, target_id) VALUES (?, ?, ?) RETURNING id`, subject, kind, targetID)
 }
 
-// AddCheckJob is AddJob for a check that no user waits for. It does nothing if the latest job of subject has failed,
-// since the page shows only that job.
-func (t *Tx) AddCheckJob(subject Subject, kind JobKind, targetID int64) error {
-	latest, err := t.GetLatestJob(subject)
-	if err == nil && latest.State != JobFailed {
-		_, err = t.AddJob(subject, kind, targetID)
-	}
+// AddRefreshJob queues a JobRefreshPayout for the payout with payoutID.
+func (t *Tx) AddRefreshJob(payoutID int64) error {
+	_, err := t.AddJob(FormatPayoutSubject(payoutID), JobRefreshPayout, payoutID)
 	return err
 }
 
@@ -87,9 +84,11 @@ func (t *Tx) GetJob(id int64) (Job, error) {
 	return queryRow(t, (*Job).listFields, selectJob+`WHERE id = ?`, id)
 }
 
-// GetLatestJob returns the first pending job of subject, or else its last job, or else a zero Job.
+// GetLatestJob returns the first pending job of subject, or else its last job, or else a zero Job. It skips a
+// finished JobRefreshPayout, which would hide a failed job from the page that retries it.
 func (t *Tx) GetLatestJob(subject Subject) (Job, error) {
-	job, err := queryRow(t, (*Job).listFields, selectJob+`WHERE subject = ? ORDER BY state != 'pending', iif(state = 'pending', id, -id) LIMIT 1`, subject)
+	job, err := queryRow(t, (*Job).listFields, selectJob+`WHERE subject = ? AND (state = 'pending' OR kind != ?)
+		ORDER BY state != 'pending', iif(state = 'pending', id, -id) LIMIT 1`, subject, JobRefreshPayout)
 	if errors.Is(err, ErrNotFound) {
 		return Job{}, nil
 	}

@@ -11,7 +11,8 @@ type Settlement struct {
 	ID           int64
 	Name         string
 	RequestState RequestState
-	// ExportedBy and ExportedAt describe the first download of the bank's file, if there was one.
+	// ExportedBy and ExportedAt describe the first download of the bank's file, if there was one. ExportedAt alone is
+	// the time of a restore, before which the file may have been downloaded.
 	ExportedBy string
 	ExportedAt int64
 	// Claimed counts all rows, and Redeemed those that the ledger has confirmed.
@@ -66,12 +67,17 @@ func (t *Tx) ListClaims(settlementID int64) ([]Claim, error) {
 }
 
 // EarlierClaim is a shop's row that an earlier settlement has redeemed, or may still redeem.
-type EarlierClaim struct{ SettlementName, Reference, BankAccount string }
+type EarlierClaim struct {
+	SettlementName, Reference, BankAccount string
+	IsRedeemed                             bool
+}
 
 // ListEarlierClaims returns those of account, latest first.
 func (t *Tx) ListEarlierClaims(account uint32) ([]EarlierClaim, error) {
-	return queryRows(t, func(c *EarlierClaim) []any { return []any{&c.SettlementName, &c.Reference, &c.BankAccount} },
-		`SELECT settlements.name, reference, bank_account FROM claims JOIN settlements ON settlements.id = claims.settlement_id
+	return queryRows(t, func(c *EarlierClaim) []any {
+		return []any{&c.SettlementName, &c.Reference, &c.BankAccount, &c.IsRedeemed}
+	},
+		`SELECT settlements.name, reference, bank_account, is_redeemed FROM claims JOIN settlements ON settlements.id = claims.settlement_id
 		JOIN requests ON subject = '/settlements/' || settlements.id
 		WHERE account = ? AND (is_redeemed OR state IN ('waiting', 'approved')) ORDER BY settlements.id DESC`, account)
 }
@@ -87,5 +93,5 @@ func (t *Tx) SetClaimOutcomes(settlementID int64, outputs []ledger.Output, outco
 
 // MarkExported records the first download of the bank's file of the settlement with id.
 func (t *Tx) MarkExported(id int64, userName string) error {
-	return t.execute(`UPDATE settlements SET exported_by = ?, exported_at = unixepoch() WHERE id = ? AND exported_at = 0`, userName, id)
+	return t.execute(`UPDATE settlements SET exported_by = ?, exported_at = unixepoch() WHERE id = ? AND exported_by = ''`, userName, id)
 }

@@ -33,8 +33,10 @@ func (t *Tx) StageRow(payoutID int64, reference string, amount uint64) (isChange
 }
 
 // ListRowsFrom returns the first count rows of record from firstAccount on: the staged ones until record is approved.
+// The Reference of an approved row is its household's if there is one, since a file may have any reference or none.
 func (t *Tx) ListRowsFrom(record Payout, firstAccount uint32, count int) ([]Row, error) {
-	query := selectRow
+	query := `SELECT account, amount, number, coalesce(households.reference, payout_rows.reference), status, reason
+		FROM payout_rows LEFT JOIN households USING (account) `
 	if record.CheckedAt == 0 {
 		query = `SELECT account, amount, 0, reference, '` + string(StatusNotApproved) + `', '' FROM staged_rows `
 	}

@@ -209,3 +209,15 @@ func TestAPINeedsACurrentKey(t *testing.T) {
 		}
 	})
 }
+
+func TestAPINamesHouseholdsAfterACorrectionWithoutReferences(t *testing.T) {
+	runSite(t, 1, func(_ *testing.T, s *site) {
+		s.importHouseholds(1)
+		s.approveFirstPayout(10)
+		statement := []string{"rows", "1", "total", "12 XTS"}
+		s.submitForm("finance", "/payouts/1/correct", append(statement, "file", "account,amount\n100008,12\n")...)
+		s.sendDraft("/payouts/1")
+		s.approveRequest(statement...)
+		s.startAPIClient().callOperation("listRows", nil, "name", "w1").require(http.StatusOK, `"household":"H-0","account":"100008","amount":"12.00"`)
+	})
+}

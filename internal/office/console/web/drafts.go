@@ -171,6 +171,11 @@ func (c *call) downloadChanges() error {
 		action.Replaces = &office.ReplacedApproval{Outputs: before}
 		return err
 	})
+	if err == nil {
+		err = c.update(func(tx *records.Tx) error {
+			return c.logEvent(tx, "downloaded the changes of", "payout "+action.PayoutName)
+		})
+	}
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"sync"
@@ -29,6 +31,8 @@ import (
 	"github.com/bilvana/mixledger/internal/office/console/records"
 	"github.com/bilvana/mixledger/internal/office/enrolment"
 )
+
+const passphrase = "test passphrase"
 
 var getIssuer = sync.OnceValues(func() (*token.Issuer, error) {
 	return token.NewIssuer(apitest.DeriveKey("token-authority"), time.Now().AddDate(1, 0, 0))
@@ -60,13 +64,8 @@ func runSite(t *testing.T, accountCount int, test func(*testing.T, *site)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s := &site{t: t, network: apitest.Start(t, accountCount), sessions: make(map[string]string)}
-		var err error
-		s.store, err = records.Open(t.TempDir(), "test passphrase")
-		requireNoError(t, err)
-		defer s.store.Close()
-		for _, name := range records.RoleNames {
-			s.addUser(name, name)
-		}
+		s.openRecords(t.TempDir())
+		defer func() { _ = s.store.Close() }()
 		for _, name := range []string{"approver-1", "approver-2"} {
 			s.update(func(tx *records.Tx) error {
 				_, err := tx.SaveUser(records.User{Name: name, ApproverKey: apitest.DerivePublicKey(name).String()})
@@ -79,6 +78,34 @@ func runSite(t *testing.T, accountCount int, test func(*testing.T, *site)) {
 		s.waitForJobs()
 		test(t, s)
 	})
+}
+
+// writeBackup returns the path of a backup of the records.
+func (s *site) writeBackup() string {
+	var backup bytes.Buffer
+	path := filepath.Join(s.t.TempDir(), "backup")
+	requireNoError(s.t, s.store.WriteBackup(s.t.Context(), &backup))
+	requireNoError(s.t, os.WriteFile(path, backup.Bytes(), 0o600))
+	return path
+}
+
+// restoreBackup serves the backup at path in place of the records, and signs the users in again.
+func (s *site) restoreBackup(path string) {
+	s.stopRunner()
+	directory := filepath.Join(s.t.TempDir(), "restored")
+	requireNoError(s.t, errors.Join(s.store.Close(), records.Restore(s.t.Context(), path, directory, passphrase)))
+	s.openRecords(directory)
+	s.startConsole()
+	s.waitForJobs()
+}
+
+func (s *site) openRecords(directory string) {
+	var err error
+	s.store, err = records.Open(directory, passphrase)
+	requireNoError(s.t, err)
+	for _, name := range records.RoleNames {
+		s.addUser(name, name)
+	}
 }
 
 func (s *site) update(change func(*records.Tx) error) {

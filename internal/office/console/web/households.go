@@ -113,13 +113,13 @@ func (c *call) startHouseholdJob(kind records.JobKind, action string, prepare fu
 	})
 }
 
-// checkHousehold reads whether the account is frozen, and each payout that has yet to pay it.
+// checkHousehold reads whether the account is frozen, and each payout that lists it as not paid.
 func (c *call) checkHousehold() error {
 	return c.startHouseholdJob(records.JobCheckHousehold, "checked", func(tx *records.Tx, household records.Household) error {
 		entitlements, err := tx.ListEntitlements(*household.Account)
 		for _, entitlement := range entitlements {
-			if err == nil && entitlement.Status == payout.StatusPayable {
-				err = tx.AddCheckJob(records.FormatPayoutSubject(entitlement.PayoutID), records.JobCheckPayout, entitlement.PayoutID)
+			if err == nil && entitlement.Status != "" && entitlement.Status != payout.StatusPaid {
+				err = tx.AddRefreshJob(entitlement.PayoutID)
 			}
 		}
 		return err

@@ -30,7 +30,9 @@ func (c *call) showPayouts() error {
 }
 
 func (c *call) showPayout() error {
-	return c.view(func(tx *records.Tx) error {
+	var data page.Data
+	var loggedName string // It is set if the page lists single households.
+	err := c.view(func(tx *records.Tx) error {
 		record, recordError := tx.GetPayout(c.getID())
 		activity, activityError := c.getActivity(tx, records.FormatPayoutSubject(record.ID))
 		exceptions, exceptionsError := tx.ListExceptions(record.ID, maxListedRows)
@@ -45,11 +47,22 @@ func (c *call) showPayout() error {
 			return err
 		}
 		payouts = slices.DeleteFunc(payouts, func(other records.Payout) bool { return other.ID == record.ID || other.CheckedAt == 0 })
-		return c.render("payout", page.Data{
+		if len(exceptions) > 0 || summary != nil {
+			loggedName = record.Name
+		}
+		data = page.Data{
 			"Title": "Payout " + record.Name, "Payout": record, "Activity": activity, "Exceptions": exceptions, "Review": summary, "Office": funds,
 			"IsTruncated": len(exceptions) == maxListedRows, "Earlier": payouts[:min(len(payouts), maxRepeatChoices)], "Payable": record.Subtotals.Sum(payout.StatusPayable, payout.StatusUnconfirmed),
-		})
+		}
+		return nil
 	})
+	if err == nil && loggedName != "" {
+		err = c.update(func(tx *records.Tx) error { return c.logEvent(tx, "opened", "payout "+loggedName) })
+	}
+	if err != nil {
+		return err
+	}
+	return c.render("payout", data)
 }
 
 func (c *call) downloadReport() error {

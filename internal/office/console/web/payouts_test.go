@@ -190,3 +190,14 @@ func TestStartReadsWhatOldRecordsLack(t *testing.T) {
 		s.requirePage("finance", "/payouts/1", "Paid 10.00 XTS").requireAbsent("Not paid yet")
 	})
 }
+
+func TestPagesAndDownloadsThatListRowsAreLogged(t *testing.T) {
+	runSite(t, 1, func(_ *testing.T, s *site) {
+		s.approveFirstPayout(10)
+		form, _ := buildPayout("w2", 20)
+		s.submitForm("finance", "/payouts/new", form...)
+		s.requirePage("finance", "/payouts/2", "100008")
+		s.requirePage("auditor", "/payouts/2/changes?format=csv", "100008")
+		s.requirePage("auditor", "/log", "finance opened payout w2", "auditor downloaded the changes of payout w2")
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -17,6 +18,10 @@ import (
 
 // maxClaimCount bounds a settlement, each row of which is a transaction and a line on the approvers' screens.
 const maxClaimCount = 5000
+
+// bankAccountPattern excludes what the bank's CSV file would escape as a formula, a number that a spreadsheet has
+// rounded to 1.2E+17, and characters that an approver cannot see.
+var bankAccountPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9 ./-]*$`)
 
 func (c *call) showSettlements() error { return c.renderSettlements(page.Data{}) }
 
@@ -35,7 +40,7 @@ func readClaims(contents []byte, options payout.Options) (claims []records.Claim
 	// The payout reader returns one text column at a time.
 	var columns [3][]payout.Row
 	for index, name := range []string{cmp.Or(options.ReferenceColumn, "reference"), "name", "bank account"} {
-		options.ReferenceColumn = name
+		options.ReferenceColumn, options.IsTextReference = name, name == "bank account"
 		list, err := payout.ReadList(contents, options)
 		if err != nil {
 			return nil, nil, err
@@ -43,6 +48,9 @@ func readClaims(contents []byte, options payout.Options) (claims []records.Claim
 		for _, row := range list.Rows {
 			if row.Reference == "" {
 				list.Problems = append(list.Problems, payout.Problem{Row: row.Number, Message: "the " + name + " is empty"})
+			} else if options.IsTextReference && !bankAccountPattern.MatchString(row.Reference) {
+				list.Problems = append(list.Problems, payout.Problem{Row: row.Number, Message: fmt.Sprintf(
+					"the bank account is %q, expected Latin letters and digits, with only spaces or . / - between them", row.Reference)})
 			}
 		}
 		if columns[index] = list.Rows; len(list.Problems) > 0 {
@@ -70,10 +78,11 @@ func compareClaims(tx *records.Tx, claims []records.Claim, numbers map[uint32]in
 		if err != nil {
 			return err
 		}
-		if len(earlier) == 0 {
+		// A claim that is not redeemed can be withdrawn before any approver has seen its bank account.
+		if paidIndex := slices.IndexFunc(earlier, func(other records.EarlierClaim) bool { return other.IsRedeemed }); paidIndex < 0 {
 			claim.Warning = "first settlement, to bank account " + claim.BankAccount
-		} else if earlier[0].BankAccount != claim.BankAccount {
-			claim.Warning = fmt.Sprintf("the bank account changes from %s to %s", earlier[0].BankAccount, claim.BankAccount)
+		} else if earlier[paidIndex].BankAccount != claim.BankAccount {
+			claim.Warning = fmt.Sprintf("the bank account changes from %s to %s", earlier[paidIndex].BankAccount, claim.BankAccount)
 		}
 		for _, other := range earlier {
 			if payout.NormalizeReference(other.Reference) == payout.NormalizeReference(claim.Reference) {

@@ -1,9 +1,12 @@
 package web
 
 import (
+	"errors"
 	"net/http"
 	"testing"
 	"testing/synctest"
+
+	"github.com/xuri/excelize/v2"
 )
 
 func buildSettlement(rows, rowCount, total string) []string {
@@ -41,5 +44,34 @@ func TestBankPaysOnlyWhatWasRedeemedAndOnlyOnce(t *testing.T) {
 		s.approveRequest(second[4:]...)
 		s.requirePaid(-10, -20, -30)
 		s.sendRequest("finance", http.MethodPost, "/settlements/2/bank", "format", "csv").require(http.StatusOK, "Grocer").requireAbsent("Bakery")
+	})
+}
+
+func TestWithdrawnSettlementDoesNotHideANewBankAccount(t *testing.T) {
+	runSite(t, 1, func(_ *testing.T, s *site) {
+		first := buildSettlement("100008,10,INV-1,Bakery,00111\n", "1", "10")
+		s.submitForm("finance", "/settlements", first...)
+		s.approveRequest(first[4:]...)
+		s.submitForm("finance", "/settlements", buildSettlement("100008,20,INV-2,Bakery,00999\n", "1", "20")...)
+		third := buildSettlement("100008,30,INV-3,Bakery,00999\n", "1", "30")
+		s.submitForm("finance", "/settlements", third...)
+		s.submitForm("finance", "/requests/2/withdraw")
+		s.reviewRequest(0, third[4:]...).require(http.StatusOK, "changes from 00111 to 00999")
+	})
+}
+
+func TestBankAccountThatWouldReachTheBankAlteredIsRefused(t *testing.T) {
+	runSite(t, 1, func(t *testing.T, s *site) {
+		workbook := excelize.NewFile()
+		defer workbook.Close()
+		padded, styleError := workbook.NewStyle(&excelize.Style{CustomNumFmt: new("00000")}) // The cell shows 00111.
+		requireNoError(t, errors.Join(styleError, workbook.SetSheetRow("Sheet1", "A1", &[]any{"account", "amount", "reference", "name", "bank account"}),
+			workbook.SetSheetRow("Sheet1", "A2", &[]any{"100008", 10, 17, "Bakery", 111}), workbook.SetCellStyle("Sheet1", "E2", "E2", padded)))
+		contents, err := workbook.WriteToBuffer()
+		requireNoError(t, err)
+		s.requireRefusal("row 2: bank account is stored as a number", "finance", "/settlements", "name", "shops", "file", contents.String(), "rows", "1", "total", "10 XTS")
+		for _, text := range []string{"+254700111222", "1.23457E+17", "001\u202e23"} {
+			s.requireRefusal("row 2: the bank account is", "finance", "/settlements", buildSettlement("100008,10,INV-1,Bakery,"+text+"\n", "1", "10")...)
+		}
 	})
 }
