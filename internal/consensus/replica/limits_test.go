@@ -80,7 +80,7 @@ func TestDownloadLimitAdmitsTheLargestResults(t *testing.T) {
 	const accountCount = 80 * ledger.MaxRows
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	allocation := slices.Repeat(ledger.Allocation{{Key: [32]byte(key[32:]), Balance: 1 << 30}}, accountCount)
-	genesis := &chain.Genesis{AccountRoot: allocation.ComputeRoot()}
+	genesis := &chain.Genesis{Format: chain.CurrentFormat, AccountRoot: allocation.ComputeRoot()}
 	state, err := ledgerstate.NewState(genesis, allocation)
 	if err != nil {
 		t.Fatal(err)
