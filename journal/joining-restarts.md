@@ -16,10 +16,25 @@ Compared on paper; only the last was built.
 | Join whenever a height with any claim is slow | One faulty member turns each slow height into a restart block |
 | **Join if the trusted validators are a quorum, and those left in the ordinary rounds are none** | |
 
-The last is exactly the condition under which the chain would run without the approvals. Its quorum needs no stale or attested disk, so it adds no assumption. It costs one flag in `Status`,
-which counts only at its own height: right after a restart block, every peer's last claim is that it is diverted. Joining gives the approval that a saved restart round already gave, so the signer has no new state.
+The last is exactly the condition under which the chain would run without the approvals. Its quorum needs no stale or attested disk. It costs one flag in `Status`,
+which counts only at its own height: right after a restart block, every peer's last claim is that it is diverted. Joining gives the approval that a saved restart round already gave.
 
 The 5 s before it let concurrent approvals finish, and let a growing set of confirmed validators pass two-thirds without a needless restart block.
+
+## Wrong guess: joining adds no assumption
+
+The first version argued only about the joiners' own votes. But they also formed the intact third that lets a *stale* approver repeat a vote, which is safe only if nobody lies.
+Of four validators, F, S and H certify a block and T lags. S loses its disk and its operator approves. F is faulty and claims to be diverted, and H's messages are delayed.
+T joins, F and T support S, and the three certify another block. So one operator's approval dropped the tolerance of a faulty member, which had taken a quorum of them.
+A review by reading found that, and `TestJoinedValidatorGivesAStaleApproverNoSupport` replaced a saved block. The release of a stale approver at a joined restart block had the same gap.
+
+| option | result |
+|---|---|
+| Nobody joins while a stale validator has approved | Not built: that approval can come later, or be hidden by the network |
+| Joiners do not count in the intact third | Not enough: a faulty third and one approver would still suffice |
+| **A stale validator signs, or is released by the restart block, only after a quorum has claimed its operators' approval** | The condition of 0.4.0. It costs a flag in `Status`, and one in the signing state, where a saved restart round would otherwise pass for an approval |
+
+If joiners need a stale approver's stake after all, their operators must approve too. The simulator has no check of this: it does not combine a lying member with a stale approver that only its own operator backs.
 
 ## Small networks
 

@@ -111,6 +111,8 @@ type Status struct {
 	Resumed ResumedChain
 	// Diverted means that only a pending restart keeps the sender from voting in the ordinary rounds.
 	Diverted bool
+	// Approved means that the sender takes part in the restart rounds with its operator's approval, and not by joining.
+	Approved bool
 }
 
 // GetKind implements Message.
@@ -118,7 +120,9 @@ func (*Status) GetKind() Kind { return KindStatus }
 
 func (s *Status) appendTo(buffer []byte) []byte {
 	buffer = appendInteger(s.appendPosition(buffer), int(s.Step))
-	buffer = wire.AppendBool(wire.AppendBool(wire.AppendBool(buffer, s.Voting), s.Diverted), s.Reply)
+	for _, flag := range [...]bool{s.Voting, s.Diverted, s.Approved, s.Reply} {
+		buffer = wire.AppendBool(buffer, flag)
+	}
 	buffer = appendInteger(binary.AppendUvarint(buffer, s.Snapshot.Height), s.Snapshot.Size)
 	buffer = append(binary.BigEndian.AppendUint32(buffer, s.Snapshot.RosterEpoch), s.Snapshot.ContentHash[:]...)
 	buffer = wire.AppendList(wire.AppendList(buffer, s.Votes), s.Certificates)
@@ -128,7 +132,7 @@ func (s *Status) appendTo(buffer []byte) []byte {
 func (s *Status) readFrom(reader *wire.Reader) {
 	*s = Status{
 		Position: readPosition(reader), Step: tendermint.Step(readInteger(reader, int(tendermint.StepPrecommit))),
-		Voting: reader.Bool(), Diverted: reader.Bool(), Reply: reader.Bool(),
+		Voting: reader.Bool(), Diverted: reader.Bool(), Approved: reader.Bool(), Reply: reader.Bool(),
 		Snapshot: SnapshotOffer{
 			Height: reader.Bounded(maxHeight), Size: readInteger(reader, MaxSnapshotSize), RosterEpoch: reader.Uint32(), ContentHash: chain.ReadHash(reader),
 		},

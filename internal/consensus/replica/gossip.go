@@ -57,7 +57,8 @@ func (g *gossip) buildStatus(round *roundState) *protocol.Status {
 	votes, valid := round.voter.ownVotes, g.certificates.valid
 	status := &protocol.Status{
 		Position: round.position, Step: max(tendermint.Step(len(votes)), round.voter.claimedStep),
-		Voting: g.guard.maySignIn(round.number), Diverted: g.guard.isDiverted(), Votes: votes, Snapshot: g.getOffer(), Resumed: g.guard.resumed,
+		Voting: g.guard.maySignIn(round.number), Diverted: g.guard.isDiverted(), Approved: g.guard.hasOperatorApproval(),
+		Votes: votes, Snapshot: g.getOffer(), Resumed: g.guard.resumed,
 	}
 	if held := round.voter.findHeldPrevotes(); held != nil && held != valid {
 		status.Certificates = append(status.Certificates, held) // The block of valid may be lost.

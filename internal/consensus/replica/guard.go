@@ -83,6 +83,8 @@ func (g *guard) mayRestart() bool {
 	return g.self != noValidator && g.signer.MayRestart() && g.isCaughtUp()
 }
 
+func (g *guard) hasOperatorApproval() bool { return g.mayRestart() && !g.signer.HasJoined() }
+
 func (g *guard) maySignIn(round tendermint.Round) bool {
 	return round > chain.RestartRound && g.mayRestart() || g.maySign()
 }
@@ -174,7 +176,10 @@ func (g *guard) announceVoting(position protocol.Position, offer protocol.Snapsh
 	}
 	g.announcedAt, g.wasVoting = g.clock.now, isVoting
 	g.clock.wakeAt(g.clock.now.Add(g.peers.scaleInterval(statusInterval)))
-	status := &protocol.Status{Position: position, Voting: g.maySignIn(position.Round), Diverted: g.isDiverted(), Reply: true, Snapshot: offer, Resumed: g.resumed}
+	status := &protocol.Status{
+		Position: position, Voting: g.maySignIn(position.Round), Diverted: g.isDiverted(), Approved: g.hasOperatorApproval(),
+		Reply: true, Snapshot: offer, Resumed: g.resumed,
+	}
 	g.outbox.broadcast(g.roster.Occupied(), PriorityVote, hasChanged, status)
 }
 

@@ -87,6 +87,9 @@ func (h *heightState) handleMessage(from chain.ValidatorID, message protocol.Rou
 
 func (h *heightState) handleStatus(from chain.ValidatorID, status *protocol.Status) {
 	h.guard.signer.RecordPeerHeight(h.roster.Members[from].VoteKey, max(status.Height, 1)-1)
+	if status.Approved && h.guard.signer.RecordApproval(h.roster.Members[from].VoteKey, status.Height) {
+		h.emit(peerStateReceived)
+	}
 	for _, certificate := range status.Certificates {
 		if certificate.Vote.Height == h.height && !h.peers.isIgnored(from) {
 			h.handleCertificate(from, certificate)

@@ -26,6 +26,8 @@ type peer struct {
 	reply *protocol.ProbeReply
 	// intactReply is the first reply from a disk that was intact or trusted, or nil.
 	intactReply *protocol.ProbeReply
+	// approvalHeight is the highest height at which the peer has claimed its operator's approval of a restart, or 0.
+	approvalHeight uint64
 	// hasForged bounds the signature checks that the peer can waste to those of one witness.
 	hasForged bool
 	// witness proves the peer's latest vote.
@@ -269,5 +271,6 @@ func (s *Signer) hasPassedHorizons() bool {
 		return true
 	}
 	intact := s.selectPeers(roster, func(p *peer) bool { return s.isIntact(p) && p.intactReply.Horizon <= height })
-	return s.tip.Roster.RestartHeight == height && s.isApprovedAt(height) && roster.IncludesHonest(roster.SumStake(intact))
+	return s.tip.Roster.RestartHeight == height && s.isApprovedAt(height) && roster.IncludesHonest(roster.SumStake(intact)) &&
+		s.selectApprovers(roster).Count() > 0
 }

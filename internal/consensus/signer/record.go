@@ -14,7 +14,9 @@ const (
 	// FileName is the prefix of the two files that hold the signing state.
 	FileName = "signing"
 
-	fileFormat = 3
+	// formatWithoutJoin is the signing state of 0.3.0 and 0.4.0.
+	formatWithoutJoin = 3
+	fileFormat        = 4
 )
 
 // Record is an upper bound on what a validator has signed.
@@ -65,6 +67,8 @@ type fileState struct {
 	// witnessedHeight is the highest height at which such a vote is known to exist.
 	witnessedHeight uint64
 	record          Record
+	// hasJoined means that the latest approval of a restart is that of JoinRestart.
+	hasJoined bool
 }
 
 func (s *fileState) encode() []byte {
@@ -72,7 +76,8 @@ func (s *fileState) encode() []byte {
 	buffer = wire.AppendBool(buffer, s.isStale)
 	buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, s.witnessedHeight), s.record.Height)
 	buffer = binary.BigEndian.AppendUint32(s.record.State.AppendTo(buffer), uint32(s.record.ProposedRound))
-	return protocol.AppendOptionalCertificate(protocol.AppendOptionalCertificate(buffer, s.record.LockCertificate), s.record.ParentCertificate)
+	buffer = protocol.AppendOptionalCertificate(protocol.AppendOptionalCertificate(buffer, s.record.LockCertificate), s.record.ParentCertificate)
+	return wire.AppendBool(buffer, s.hasJoined)
 }
 
 func readFileState(reader *wire.Reader) (s fileState) {
@@ -91,7 +96,8 @@ func readFileState(reader *wire.Reader) (s fileState) {
 	}
 	s.record.State, s.record.ProposedRound = state, tendermint.Round(reader.Uint32())
 	s.record.LockCertificate, s.record.ParentCertificate = protocol.ReadOptionalCertificate(reader), protocol.ReadOptionalCertificate(reader)
-	if format < fileFormat && s.record.wasRepaired() {
+	s.hasJoined = format > formatWithoutJoin && reader.Bool()
+	if format < formatWithoutJoin && s.record.wasRepaired() {
 		s.isStale, s.witnessedHeight = true, max(s.witnessedHeight, s.record.Height)
 	}
 	return s

@@ -20,11 +20,39 @@ func IsRestartRound(round tendermint.Round) bool { return round >= chain.Restart
 // intact validator lasts once it has saved such a round. That of a stale one ends with the process, and an unchecked
 // disk uses no saved approval, which a backup may hold too.
 func (s *Signer) ApproveRestart(height uint64) {
-	s.approvedHeight, s.hasOperatorApproval, s.isApprovalLoaded = height, true, false
+	s.approvedHeight, s.hasOperatorApproval, s.isApprovalLoaded, s.state.hasJoined = height, true, false, false
 }
 
 // JoinRestart gives a trusted validator the approval that a saved restart round gives, without its operator.
-func (s *Signer) JoinRestart() { s.approvedHeight, s.isApprovalLoaded = s.tip.Height+1, false }
+func (s *Signer) JoinRestart() {
+	s.approvedHeight, s.isApprovalLoaded, s.state.hasJoined = s.tip.Height+1, false, true
+}
+
+// HasJoined reports whether the latest approval is that of JoinRestart, also in an earlier process.
+func (s *Signer) HasJoined() bool { return s.state.hasJoined }
+
+// RecordApproval reports that the validator with vote key from claims its operator's approval at height. It returns
+// whether that is new. Call Update afterwards.
+func (s *Signer) RecordApproval(from chain.VoteKey, height uint64) (isNew bool) {
+	sender := s.getPeer(from)
+	if isNew = height > sender.approvalHeight; isNew {
+		sender.approvalHeight, s.hasNewInput = height, true
+	}
+	return isNew
+}
+
+// selectApprovers returns the members of roster whose operators have approved with this validator's, or none unless they are a
+// quorum. A stale disk's votes are safe only if nobody lies, which a validator that has only joined has not accepted.
+func (s *Signer) selectApprovers(roster *chain.Roster) chain.Bitmap {
+	approvers := s.selectPeers(roster, func(p *peer) bool { return p.approvalHeight >= s.approvedHeight })
+	if self, isMember := roster.FindVoteKey(s.state.key); isMember {
+		approvers.Set(self)
+	}
+	if !roster.IsQuorum(roster.SumStake(approvers)) {
+		return chain.Bitmap{}
+	}
+	return approvers
+}
 
 // MayBeJoined reports whether this validator counts towards the quorum for which others call JoinRestart. In a roster
 // below MinSupermajorityMembers, an approval of an earlier process does not, so the operators decide again.
@@ -95,7 +123,8 @@ func (s *Signer) MayRestart() bool {
 // IsSupportSufficient reports whether the validator may sign a vote that supporters have signed.
 func (s *Signer) IsSupportSufficient(supporters chain.Bitmap) bool {
 	roster := s.tip.Roster
-	return !s.IsStale() || roster.IncludesHonest(roster.SumStake(supporters.Intersect(s.selectPeers(roster, s.isIntact))))
+	return !s.IsStale() ||
+		roster.IncludesHonest(roster.SumStake(supporters.Intersect(s.selectPeers(roster, s.isIntact)).Intersect(s.selectApprovers(roster))))
 }
 
 // isIntact reports whether p has known all its votes above the tip at some moment since this process started. A peer

@@ -117,6 +117,7 @@ func (s *restartSearch) applyStep(number uint32, step restartStep) uint32 {
 		p.SetTip(Tip{Height: 1, Certificate: certificate, SigningRoster: s.rosters[0], Roster: s.rosters[1]})
 	case stepReply:
 		sent := s.replies[step.argument]
+		p.RecordApproval(createKey(sent.from).PublicKey(), 1)
 		requireNoError(s.t, p.HandleReply(createKey(sent.from).PublicKey(), sent.reply))
 	default:
 		s.startProcess(p, step.argument == 1)

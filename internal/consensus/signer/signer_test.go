@@ -228,6 +228,7 @@ func TestCertificateOfOtherValidatorsIsNoWitness(t *testing.T) {
 // encodeWithoutKey returns state in formatWithoutKey.
 func encodeWithoutKey(state fileState) []byte {
 	encoded := state.encode()
+	encoded = encoded[:len(encoded)-1] // without hasJoined
 	return slices.Concat([]byte{formatWithoutKey}, state.chainID[:], encoded[1+len(state.chainID)+len(state.key):])
 }
 
@@ -241,6 +242,28 @@ func TestStateWithoutAKeyIsBoundToItsFirstUser(t *testing.T) {
 	requireNoError(t, errors.Join(s.writeState(), s.Close()))
 	if _, err := Open(createConfig(fs, 1)); err == nil {
 		t.Fatal("another key opened the state")
+	}
+}
+
+// Validators that only join can certify a restart block, and a faulty one can then be part of the intact third.
+func TestRestartBlockReleasesAStaleApproverOnlyWithAQuorumOfOperators(t *testing.T) {
+	s, roster, next := openSigner(t, vfs.NewMemory(), 0), createRoster(t, 0, 0, 1, 2, 3), createRoster(t, 1, 0, 1, 2, 3)
+	s.SetTip(Tip{Roster: roster})
+	probe, _ := s.BuildProbe()
+	for _, index := range []int{1, 2} {
+		requireNoError(t, s.HandleReply(createKey(index).PublicKey(), &protocol.ProbeReply{Nonce: probe.Nonce, Horizon: 1, Disk: protocol.DiskTrusted}))
+	}
+	s.ApproveRestart(1)
+	next.RestartHeight = 1
+	s.SetTip(Tip{Height: 1, SigningRoster: roster, Roster: next})
+	for _, index := range []int{1, 2} {
+		if updateSigner(t, s); !s.IsStale() {
+			t.Fatalf("the disk is released with %d approvals of 4", index)
+		}
+		s.RecordApproval(createKey(index).PublicKey(), 1)
+	}
+	if updateSigner(t, s); s.IsStale() {
+		t.Error("the disk is stale after 3 approvals of 4")
 	}
 }
 

@@ -13,7 +13,7 @@ func (a *adversary) echoMessage(sender *node, message protocol.Message) {
 	case *protocol.Vote:
 		answer = a.signVote(message.Vote)
 	case *protocol.Status:
-		status := &protocol.Status{Position: message.Position, Step: message.Step, Voting: message.Voting, Reply: true}
+		status := &protocol.Status{Position: message.Position, Step: message.Step, Voting: message.Voting, Approved: message.Approved, Reply: true}
 		if message.Height <= sim.revealedHeight {
 			status.Height, status.Voting = sim.revealedHeight+1, false
 		} else if message.Reply {
