@@ -90,7 +90,7 @@ func (r *Runner) Wake() {
 	}
 }
 
-// GetProgress returns the progress of the job with id.
+// GetProgress returns the progress of the job with id. A call inside a transaction can deadlock with startJobs.
 func (r *Runner) GetProgress(id int64) Progress {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -1,6 +1,7 @@
 package records
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
@@ -82,34 +83,58 @@ func (t *Tx) RenameHousehold(household Household) error {
 	return err
 }
 
-// SaveHouseholds adds the households that are new, and sets the ID of each. A known reference must come with the
-// same name and, if any, account. The result holds the reason for refusing a household at its index.
+// SaveHouseholds adds the households that are new, and sets the ID of each. Their references must differ.
+// A known reference must come with the same name and, if any, account.
+// The result holds the reason for refusing a household at its index.
 func (t *Tx) SaveHouseholds(households []*Household) (refusals map[int]error, _ error) {
-	insert, insertError := t.tx.Prepare(`INSERT OR IGNORE INTO households (reference, normalized_reference, name, search_text, account) VALUES (?, ?, ?, ?, ?)`)
-	find, findError := t.tx.Prepare(selectHousehold + `WHERE normalized_reference = ?`)
-	if err := errors.Join(insertError, findError); err != nil {
+	known, err := t.findHouseholds(households)
+	if err != nil {
+		return nil, err
+	}
+	insert, err := t.tx.Prepare(`INSERT OR IGNORE INTO households (reference, normalized_reference, name, search_text, account) VALUES (?, ?, ?, ?, ?)`)
+	if err != nil {
 		return nil, err
 	}
 	defer insert.Close()
-	defer find.Close()
 	refusals = make(map[int]error)
 	for index, household := range households {
-		normalized := payout.NormalizeReference(household.Reference)
-		if _, err := insert.Exec(household.Reference, normalized, household.Name, household.buildSearchText(), household.Account); err != nil {
-			return nil, err
-		}
-		var stored Household
-		switch err := find.QueryRow(normalized).Scan(stored.listFields()...); {
-		case errors.Is(err, ErrNotFound):
-			refusals[index] = fmt.Errorf("account %s belongs to another household", ledger.FormatAccount(*household.Account))
-		case err != nil:
-			return nil, err
-		case foldText(stored.Name) != foldText(household.Name):
+		stored, isKnown := known[index]
+		switch household.ID = stored.ID; {
+		case !isKnown:
+			result, err := insert.Exec(household.Reference, payout.NormalizeReference(household.Reference), household.Name, household.buildSearchText(), household.Account)
+			if err != nil {
+				return nil, err
+			}
+			if rowCount, _ := result.RowsAffected(); rowCount == 0 { // SQLite's results have no errors.
+				refusals[index] = fmt.Errorf("account %s belongs to another household", ledger.FormatAccount(*household.Account))
+			} else {
+				household.ID, _ = result.LastInsertId()
+			}
+		case stored.Name != household.Name && foldText(stored.Name) != foldText(household.Name):
 			refusals[index] = fmt.Errorf("household %s is enrolled under another name", household.Reference)
 		case household.Account != nil && (stored.Account == nil || *stored.Account != *household.Account):
 			refusals[index] = fmt.Errorf("household %s is enrolled without the account %s", household.Reference, ledger.FormatAccount(*household.Account))
 		}
-		household.ID = stored.ID
 	}
 	return refusals, nil
+}
+
+// findHouseholds returns, by index, the stored households that have the references of households.
+func (t *Tx) findHouseholds(households []*Household) (map[int]Household, error) {
+	references := make([]string, len(households))
+	for index, household := range households {
+		references[index] = payout.NormalizeReference(household.Reference)
+	}
+	encoded, _ := json.Marshal(references) // Strings always encode.
+	type match struct {
+		index int
+		Household
+	}
+	matches, err := queryRows(t, func(m *match) []any { return []any{&m.index, &m.ID, &m.Name, &m.Account} },
+		`SELECT key, households.id, name, account FROM json_each(?) CROSS JOIN households ON normalized_reference = value`, string(encoded))
+	known := make(map[int]Household, len(matches))
+	for _, found := range matches {
+		known[found.index] = found.Household
+	}
+	return known, err
 }

@@ -47,6 +47,8 @@ type Store struct {
 	database  *sql.DB
 	directory string
 	key       ed25519.PrivateKey
+	// writeSemaphore admits one Update at a time, so that waiting ones hold none of the connections that a View needs.
+	writeSemaphore chan struct{}
 }
 
 // Exists reports whether directory holds records.
@@ -83,7 +85,7 @@ func readKey(path, passphrase string) (ed25519.PrivateKey, error) {
 }
 
 func openDatabase(directory string, key ed25519.PrivateKey) (_ *Store, err error) {
-	store := &Store{directory: directory, key: key}
+	store := &Store{directory: directory, key: key, writeSemaphore: make(chan struct{}, 1)}
 	uri, err := formatURI(filepath.Join(directory, databaseFileName))
 	if err != nil {
 		return nil, err
@@ -132,6 +134,12 @@ type Tx struct{ tx *sql.Tx }
 
 // Update runs change in a transaction, which is durable once Update returns nil, and has no effect otherwise.
 func (s *Store) Update(ctx context.Context, change func(*Tx) error) error {
+	select {
+	case s.writeSemaphore <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	defer func() { <-s.writeSemaphore }()
 	return s.runTransaction(ctx, &sql.TxOptions{Isolation: sql.LevelSerializable}, change)
 }
 

@@ -72,21 +72,24 @@ func (c *call) addRequest(tx *records.Tx, request records.Request, documents map
 
 // showJob shows the progress of the jobs of one subject, and then that subject's page.
 func (c *call) showJob() error {
-	return c.view(func(tx *records.Tx) error {
-		job, err := tx.GetJob(c.getID())
-		if err == nil {
-			job, err = tx.GetLatestJob(job.Subject)
+	var job records.Job
+	err := c.view(func(tx *records.Tx) (err error) {
+		if job, err = tx.GetJob(c.getID()); err == nil {
+			subject := job.Subject
+			job, err = tx.GetLatestJob(subject)
+			job.Subject = subject // The job is zero if the subject has only finished refreshes.
 		}
-		switch {
-		case err != nil:
-			return err
-		case !c.canAct(job.Subject) && (getSubjectRole(job.Subject) != records.RoleFinance || c.user.Roles&records.RoleAuditor == 0):
-			return errForbidden
-		case job.State != records.JobPending:
-			return c.redirect(string(job.Subject))
-		}
-		return c.render("job", page.Data{"Title": describeJob(job.Kind), "Job": job, "Progress": c.runner.GetProgress(job.ID), "RefreshSeconds": 1})
+		return err
 	})
+	switch {
+	case err != nil:
+		return err
+	case !c.canAct(job.Subject) && (getSubjectRole(job.Subject) != records.RoleFinance || c.user.Roles&records.RoleAuditor == 0):
+		return errForbidden
+	case job.State != records.JobPending:
+		return c.redirect(string(job.Subject))
+	}
+	return c.render("job", page.Data{"Title": describeJob(job.Kind), "Job": job, "Progress": c.runner.GetProgress(job.ID), "RefreshSeconds": 1})
 }
 
 func (c *call) retryJob() error {

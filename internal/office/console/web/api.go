@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -258,7 +259,9 @@ func (c *call) submitRows(tx *records.Tx, record records.Payout, body apiBody) (
 	requested := submitted
 	requested.Outputs = list.ListOutputs()
 	requested.SetRepeats(body.Repeats)
-	if err != nil || record.CheckedAt != 0 || requested.Equal(submitted) && request.State != records.RequestDraft {
+	if err == nil && record.CheckedAt != 0 {
+		return nil, checkSubmitted(tx, record, requested.Outputs)
+	} else if err != nil || requested.Equal(submitted) && request.State != records.RequestDraft {
 		return nil, err
 	}
 	if err := c.checkEditable(tx, record); err != nil {
@@ -274,6 +277,18 @@ func (c *call) submitRows(tx *records.Tx, record records.Payout, body apiBody) (
 		_, err = c.sendForApproval(tx, request, body.Repeats)
 	}
 	return nil, err
+}
+
+// checkSubmitted fails unless a request of the approved payout record had outputs. Finance may have used its name for a file.
+func checkSubmitted(tx *records.Tx, record records.Payout, outputs []ledger.Output) error {
+	requests, err := tx.ListRequests(records.FormatPayoutSubject(record.ID))
+	for _, request := range requests {
+		var action office.Action
+		if err := tx.ReadDocument(request.ID, records.DocumentAction, &action); err != nil || action.IsPayoutApproval() && slices.Equal(action.Outputs, outputs) {
+			return err
+		}
+	}
+	return cmp.Or(err, fmt.Errorf("the payout %q is approved with other rows, so these were not submitted; use a new name", record.Name))
 }
 
 func (c *call) startRun(tx *records.Tx, record records.Payout, _ apiBody) (any, error) {

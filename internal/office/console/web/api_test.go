@@ -221,3 +221,15 @@ func TestAPINamesHouseholdsAfterACorrectionWithoutReferences(t *testing.T) {
 		s.startAPIClient().callOperation("listRows", nil, "name", "w1").require(http.StatusOK, `"household":"H-0","account":"100008","amount":"12.00"`)
 	})
 }
+
+func TestAPIDoesNotAcknowledgeRowsThatAFileHasDisplaced(t *testing.T) {
+	runSite(t, 1, func(_ *testing.T, s *site) {
+		s.importHouseholds(1)
+		client := s.startAPIClient()
+		client.callOperation("createPayout", nil, "name", "w1")
+		client.callOperation("setRows", object{"rows": []any{object{"household": "H-0", "amount": "25"}}}, "name", "w1").require(http.StatusOK)
+		s.approveFirstPayout(10)
+		client.callOperation("submitPayout", object{"row_count": 1, "total": "25", "currency": "XTS"}, "name", "w1").
+			require(http.StatusUnprocessableEntity, "approved with other rows")
+	})
+}

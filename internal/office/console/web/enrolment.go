@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"unicode/utf8"
 
 	"github.com/bilvana/mixledger/internal/office/console/page"
 	"github.com/bilvana/mixledger/internal/office/console/records"
@@ -85,6 +86,8 @@ func checkHousehold(household *records.Household) error {
 	const maxSize = 256
 	if household.Reference == "" || household.Name == "" || max(len(household.Reference), len(household.Name)) > maxSize {
 		return fmt.Errorf("a household needs a reference and a name, each of at most %d bytes", maxSize)
+	} else if !utf8.ValidString(household.Reference) {
+		return errors.New("the household's reference is not UTF-8")
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package web
 import (
 	"net/http"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -199,5 +200,26 @@ func TestPagesAndDownloadsThatListRowsAreLogged(t *testing.T) {
 		s.requirePage("finance", "/payouts/2", "100008")
 		s.requirePage("auditor", "/payouts/2/changes?format=csv", "100008")
 		s.requirePage("auditor", "/log", "finance opened payout w2", "auditor downloaded the changes of payout w2")
+	})
+}
+
+// The runner holds its mutex while it waits for a connection, so a page must not wait for that mutex while it holds one.
+func TestManyProgressPagesDoNotDeadlock(t *testing.T) {
+	runSite(t, 1, func(t *testing.T, s *site) {
+		s.approveFirstPayout(10)
+		s.network.SetHalted(true)
+		location := s.sendRequest("finance", http.MethodPost, "/payouts/1/run").Header().Get("Location")
+		var group sync.WaitGroup
+		for range 64 {
+			group.Go(func() {
+				for range 5 {
+					s.server.runner.Wake()
+					if status := s.sendRequest("finance", http.MethodGet, location).Code; status != http.StatusOK {
+						t.Errorf("status = %d, expected 200", status)
+					}
+				}
+			})
+		}
+		group.Wait()
 	})
 }
