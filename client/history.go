@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
@@ -121,7 +122,7 @@ func (w *wallet) pruneHistory() {
 		} else if !slices.ContainsFunc(order.Rows, func(row orderbook.Row) bool { return row.Status != orderbook.StatusConfirmed }) {
 			status = StatusConfirmed
 		}
-		w.stageUsedKey(order, status)
+		w.stageUsedKey(order, prunedOutcome{Status: status})
 	}
 	w.removeOrders(pruned, nil)
 }
@@ -130,15 +131,15 @@ func (w *wallet) pruneHistory() {
 func (w *wallet) replaceOrders(replaced []*orderbook.Order, successor *orderbook.Order) {
 	for _, order := range replaced {
 		if w.book.RemoveOrder(order); order.Key != successor.Key {
-			w.stageUsedKey(order, "")
+			w.stageUsedKey(order, prunedOutcome{SuccessorID: successor.ID})
 		}
 	}
 	w.removeOrders(replaced, successor)
 }
 
-func (w *wallet) stageUsedKey(order *orderbook.Order, status Status) {
+func (w *wallet) stageUsedKey(order *orderbook.Order, outcome prunedOutcome) {
 	usedKey := w.formatUsedKey(order.Key)
-	outcome := prunedOutcome{w.computeOrderDigest(order.Key, order.PayoutID, ledger.SortOutputs(order.ListOutputs())), status}
+	outcome.Digest = w.computeOrderDigest(order.Key, order.PayoutID, ledger.SortOutputs(order.ListOutputs()))
 	w.stage(usedKey, encodeRecord(usedKeyRecord{order.Number, outcome}))
 	w.history.usedKeys[usedKey] = outcome
 	delete(w.history.byKey, order.Key)
@@ -180,6 +181,8 @@ func (w *wallet) checkUsedKey(order Order) error {
 	switch outcome, found := w.history.usedKeys[w.formatUsedKey(order.Key)]; {
 	case !found:
 		return nil
+	case outcome.SuccessorID != nil:
+		return w.newSuccessorError(outcome, ErrAlreadyFinal)
 	case outcome.Digest != "" && !hasDigest(outcome.Digest, convertOutputs(order.Outputs)):
 		return fmt.Errorf("%w (%w)", ErrKeyReused, ErrAlreadyFinal)
 	case outcome.Status == StatusConfirmed:
@@ -188,6 +191,16 @@ func (w *wallet) checkUsedKey(order Order) error {
 		return ErrUnpaidEarlier
 	}
 	return ErrAlreadyFinal
+}
+
+// newSuccessorError returns an *OtherKeyError if the history has the successor of outcome, and otherwise prunedErr.
+func (w *wallet) newSuccessorError(outcome prunedOutcome, prunedErr error) error {
+	for _, order := range w.listOrders() {
+		if outcome.SuccessorID != nil && bytes.Equal(order.ID, outcome.SuccessorID) {
+			return &OtherKeyError{order.Key, prunedErr}
+		}
+	}
+	return prunedErr
 }
 
 // computeOrderDigest covers the key, so that a search over rows must guess that too.

@@ -14,8 +14,8 @@ import (
 // omits one that is too large.
 const disclosureRequestCount = 5
 
-// LatestListError reports a list under a new key that may repeat the account's latest list. Repeat the order with
-// IsRepeat or ContinuesLatestList. It matches ErrRepeatsLatestList.
+// LatestListError reports a list under a new key that may repeat the account's latest list. For a new list, repeat
+// the order with IsRepeat. For the same list, use Key, or ContinuesLatestList if Key is empty. It matches ErrRepeatsLatestList.
 type LatestListError struct {
 	// Key and CreatedAt are those of the latest list, or zero if the wallet has read it from the ledger.
 	Key       string
@@ -35,6 +35,20 @@ func (e *LatestListError) Error() string {
 
 // Unwrap returns ErrRepeatsLatestList.
 func (e *LatestListError) Unwrap() error { return ErrRepeatsLatestList }
+
+// OtherKeyError reports a list that the wallet has under another key. Nothing was queued: use Key with Client.Retry.
+type OtherKeyError struct {
+	Key string
+	// cause is nil, or the error for a key that has left the history.
+	cause error
+}
+
+func (e *OtherKeyError) Error() string {
+	return fmt.Sprintf("client: the wallet has this list under the key %q", e.Key)
+}
+
+// Unwrap returns ErrPruned or ErrAlreadyFinal if the list had the caller's key before, and otherwise nil.
+func (e *OtherKeyError) Unwrap() error { return e.cause }
 
 // readingState tracks the queries for which no payment waits.
 type readingState struct {
@@ -75,8 +89,8 @@ func (w *wallet) prepareNewKey(added *attempt, order Order, isRetry bool) error 
 		}
 	case len(latest.Rows) == 0 || isIncomplete && latest.ID == nil:
 		return ErrNoLatestList
-	case own != nil:
-		return w.prepareSuccessor(added, own, isRetry)
+	case own != nil: // The ledger would not know a second key, so a restored wallet would pay the list again under it.
+		return &OtherKeyError{Key: own.Key}
 	default:
 		w.book.PrepareLaterAttempt(added.Order, latest, isRetry)
 	}

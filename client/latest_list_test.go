@@ -28,6 +28,14 @@ func (p *testPhone) expectLatestListError(order Order, rowCount int, isIncomplet
 	return *refusal
 }
 
+func (p *testPhone) expectOtherKey(method func(*Client, Order) (Payment, error), order Order, expected string) {
+	p.n.t.Helper()
+	_, err := p.enter(method, order)
+	if other, isOther := errors.AsType[*OtherKeyError](err); !isOther || other.Key != expected {
+		p.n.t.Fatalf("the order %q gave %v, expected an OtherKeyError with Key %q", order.Key, err, expected)
+	}
+}
+
 func TestListUnderANewKeyIsRefusedUntilTheUserSaysWhichCaseItIs(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone, rows := n.newPhone(0, lossless), append(buildList(2, 5), newOutput(12, 1<<40))
@@ -38,8 +46,7 @@ func TestListUnderANewKeyIsRefusedUntilTheUserSaysWhichCaseItIs(t *testing.T) {
 		order := Order{Key: "second", Outputs: slices.Concat(buildList(4, 5)[1:])}
 		phone.expectLatestListError(order, 2, false)
 		order.ContinuesLatestList = true
-		_, err = phone.Pay(order)
-		n.expectError(err, ErrPaymentOpen)
+		phone.expectOtherKey((*Client).Pay, order, "first")
 		first, _ := phone.waitForStatus("first", StatusConfirmed, settleTimeout)
 		for _, key := range []string{"a", "b"} { // The latest list outlasts HistoryLimit.
 			phone.payAndConfirm(key, newOutput(10, 1))
@@ -49,9 +56,9 @@ func TestListUnderANewKeyIsRefusedUntilTheUserSaysWhichCaseItIs(t *testing.T) {
 			n.t.Errorf("the error is %+v, expected the key and the time of the first list", refusal)
 		}
 		order.ContinuesLatestList = true
+		phone.expectOtherKey((*Client).Retry, order, "first")
+		order.Key = "first"
 		n.expectRows(phone.settle((*Client).Retry, order), "confirmed/already_paid", "confirmed", "confirmed", "dropped confirmed/already_paid")
-		_, err = phone.start().Retry(Order{Key: "first", Outputs: buildList(4, 5)})
-		n.expectError(err, ErrAlreadyFinal)
 		phone.settle((*Client).Pay, Order{Key: "third", Outputs: buildList(4, 5), IsRepeat: true})
 		phone.settle((*Client).Pay, Order{Key: "other accounts", Outputs: buildList(6, 5)[4:]})
 		n.ExpectSpent(0, 2+20+20+10)
@@ -102,6 +109,8 @@ func TestFirstKeyOfAContinuedListIsNoSecondPayment(t *testing.T) {
 		n.expectError(err, ErrPaymentOpen)
 		phone.waitForStatus("random", StatusConfirmed, settleTimeout)
 		n.expectRows(phone.settle((*Client).Pay, first), slices.Repeat([]string{"confirmed/already_paid"}, 3)...)
+		phone.start().expectOtherKey((*Client).Retry, Order{Key: "random", Outputs: buildList(4, 5)}, "week")
+		phone.expectOtherKey((*Client).Retry, Order{Key: "random"}, "week")
 		if n.ExpectSpent(0, 15); len(phone.ListPayments()) != 1 {
 			n.t.Errorf("the payments are %+v, expected one", phone.ListPayments())
 		}

@@ -25,7 +25,8 @@ type attempt struct {
 // rows with ReasonKeyMayBeForgotten again. After a storage error the order may or may not be queued: reopen the wallet
 // and repeat it with the same key.
 //
-// A list under a new key can return a *LatestListError or ErrReadingHistory, and a single payment ErrKeyMayBeForgotten.
+// A list under a new key can return a *LatestListError, an *OtherKeyError or ErrReadingHistory, and a single payment
+// ErrKeyMayBeForgotten.
 func (c *Client) Pay(order Order) (Payment, error) { return c.wallet.enterOrder(order, false) }
 
 // Retry makes a later attempt under order.Key, which pays only what is unpaid: the rows that were rejected, cancelled
@@ -84,7 +85,9 @@ func (w *wallet) prepareAttempt(order Order, isRetry bool) (existing *orderbook.
 		err = cmp.Or(w.prepareSuccessor(added, existing, isRetry), w.checkQueue(order))
 	}
 	if err == nil && w.book.IsForgotten(added.Order) {
-		err = ErrKeyMayBeForgotten
+		if err = ErrKeyMayBeForgotten; added.HasOldID {
+			err = ErrOldKeyMayBeForgotten
+		}
 	}
 	return existing, added, err
 }

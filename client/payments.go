@@ -85,8 +85,8 @@ func (c *Client) GetPayment(key string) (Payment, error) {
 }
 
 func (w *wallet) newUnknownKeyError(key string) error {
-	if _, found := w.history.usedKeys[w.formatUsedKey(key)]; found {
-		return ErrPruned
+	if outcome, found := w.history.usedKeys[w.formatUsedKey(key)]; found {
+		return w.newSuccessorError(outcome, ErrPruned)
 	}
 	return ErrUnknownPayment
 }
@@ -150,6 +150,7 @@ func (w *wallet) takeSnapshot(order *orderbook.Order) Payment {
 		CancelRequested: stored.CancelRequested, PayoutID: slices.Clone(stored.PayoutID), Code: stored.Code,
 		SaleID: stored.SaleID, NeedsCode: stored.NeedsCode(), IsSentDirectly: stored.IsCarried && stored.IsSentDirectly,
 		FinalPhoneTime: stored.FinalPhoneTime, IsList: stored.IsList, IsCarried: stored.IsCarried,
+		IsKeyOld: stored.IsKnownToOtherWallet(),
 	}
 	if stored.ListKey != stored.Key {
 		payment.AmendedKey = stored.ListKey

@@ -168,7 +168,9 @@ func (m *walletModel) checkSafety() {
 		outcome, hasExecuted := outcomes[fmt.Sprint(final.row.TransactionID, " ", final.id)]
 		switch _, reason := convertOutcome(outcome); {
 		case final.row.Reason == ReasonWalletReplaced: // It claims only that this device's transactions never pay the row.
-			isOwnPayment := func(e rowExecution) bool { return e.outcome == ledger.OutcomeConfirmed && e.deviceID == final.device.id }
+			isOwnPayment := func(e rowExecution) bool {
+				return e.outcome == ledger.OutcomeConfirmed && e.deviceID == final.device.id
+			}
 			if slices.ContainsFunc(executions[final.id], isOwnPayment) {
 				m.findings["false-dismissed"] = description
 			}

@@ -35,7 +35,7 @@ const (
 	// ReasonOrderConflict means that an earlier transaction paid the same order with another amount or recipient.
 	ReasonOrderConflict Reason = "order_conflict"
 	// ReasonKeyMayBeForgotten means that another wallet of the account may have paid the order, too long ago for the ledger
-	// to know. After Client.ConfirmNewKeys the order can be entered again.
+	// to know. After Client.ConfirmNewKeys the order can be entered again, unless it has Payment.IsKeyOld.
 	ReasonKeyMayBeForgotten Reason = "key_may_be_forgotten"
 	// ReasonCodeVoid means that the payer cancelled a carried code, or used its sequence number for another payment.
 	// A code is also void if another wallet has taken the account over, or if an earlier release signed it.

@@ -89,6 +89,8 @@ type prunedOutcome struct {
 	Digest string `json:"digest,omitempty"`
 	// Status is StatusConfirmed if every row was paid, StatusRejected if none was, and otherwise empty.
 	Status Status `json:"status,omitempty"`
+	// SuccessorID is the order ID of the later attempt that has taken the payment's rows under another key, or nil.
+	SuccessorID []byte `json:"successor,omitempty"`
 }
 
 func formatRecordKey(prefix string, number uint64) string {

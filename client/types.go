@@ -39,6 +39,8 @@ var (
 	// ErrKeyMayBeForgotten reports a key that another wallet of the account may have paid, too long ago for the ledger to
 	// know. Nothing was queued. See Client.ConfirmNewKeys.
 	ErrKeyMayBeForgotten = errors.New("client: the ledger may have forgotten whether an earlier wallet paid this key")
+	// ErrOldKeyMayBeForgotten is ErrKeyMayBeForgotten for a payment with IsKeyOld, which Client.ConfirmNewKeys does not cover.
+	ErrOldKeyMayBeForgotten = fmt.Errorf("%w, which such a wallet has used", ErrKeyMayBeForgotten)
 	// ErrRepeatsLatestList matches a *LatestListError.
 	ErrRepeatsLatestList = errors.New("client: the list may repeat the account's latest list")
 	// ErrNoLatestList reports Order.ContinuesLatestList although the wallet knows no list that it could continue.
@@ -116,7 +118,8 @@ type Order struct {
 	// IsList makes an order of one output a list, as several outputs do. Its key then pays each recipient once.
 	IsList bool
 	// IsRepeat and ContinuesLatestList answer a *LatestListError. The first says that the list is a new one. The second
-	// says that it is the latest list under another key, so that only the unpaid rows are paid.
+	// says that it is the latest list under another key, so that only the unpaid rows are paid. It is for a list of an
+	// earlier wallet, and returns an *OtherKeyError if this wallet has the list.
 	IsRepeat            bool
 	ContinuesLatestList bool
 }
@@ -162,6 +165,9 @@ type Payment struct {
 	// IsSentDirectly means that this phone also sends a payment of SignCode.
 	IsSentDirectly bool `json:"sent_directly,omitempty"`
 	IsList         bool `json:"is_list,omitempty"`
+	// IsKeyOld says that another wallet of the account has used the payment's key, or the one that it continues. No
+	// attempt then pays a row with ReasonKeyMayBeForgotten, even after Client.ConfirmNewKeys.
+	IsKeyOld bool `json:"old_key,omitempty"`
 	// AmendedKey is set in a retry or correction that an earlier release stored as a payment of its own. It is the key of
 	// the list's first payment. Retry of any of them merges them.
 	AmendedKey string `json:"amended_key,omitempty"`

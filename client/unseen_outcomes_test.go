@@ -16,7 +16,10 @@ func TestContinuedListLeavesADroppedRejectedRowRefused(t *testing.T) {
 		n.expectRows(phone.settle((*Client).Pay, Order{Key: "week", Outputs: first}), "confirmed", "rejected/insufficient_funds")
 		phone.settle((*Client).Retry, Order{Key: "week", Outputs: []Output{newOutput(10, 5), newOutput(12, 6)}})
 		n.connectPhone(1, lossless).payAndConfirm("gift", newOutput(0, openingBalance))
-		payment := phone.settle((*Client).Pay, Order{Key: "again", Outputs: first, ContinuesLatestList: true})
+		order := Order{Key: "again", Outputs: first, ContinuesLatestList: true}
+		phone.expectOtherKey((*Client).Pay, order, "week")
+		n.Require(phone.Close())
+		payment := n.restoreFromPhrase(0).settle((*Client).Pay, order)
 		if count := n.countCredits()[ledger.Output{Recipient: 11, Amount: openingBalance}]; count != 0 {
 			n.t.Errorf("Pay has paid the rejected row %d times, expected 0: %+v", count, payment.Rows)
 		}
@@ -61,6 +64,9 @@ func TestRepeatedContinuationDoesNotPayForgottenRowsAfterConfirmNewKeys(t *testi
 		for range 2 {
 			_, _ = phone.enter((*Client).Pay, order)
 			time.Sleep(recoveryTimeout)
+			if payment, _ := phone.GetPayment(order.Key); !payment.IsKeyOld || payment.Rows[0].Reason != ReasonKeyMayBeForgotten {
+				n.t.Errorf("the payment is %+v, expected IsKeyOld and a forgotten row", payment)
+			}
 		}
 		if count := n.countCredits()[ledger.Output{Recipient: 10, Amount: 5}]; count != 1 {
 			n.t.Errorf("the first row is paid %d times, expected 1", count)

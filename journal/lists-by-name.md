@@ -37,6 +37,19 @@ its review shows the earlier list and both choices.
 
 **`pay` without `--id`** keeps its check of the last hour. It no longer covers an earlier phone, whose history the wallet does not read.
 
+## A list keeps its name
+
+At first `--continue` renamed the wallet's own latest list. A test on real processes paid a list as A, continued it as B, paid another list, restored the wallet and repeated B. Every row was
+paid again, without a question: the ledger knew only A, and the wallet had shown only B.
+
+| option | why not |
+|---|---|
+| Record B on the ledger as a cancelled payment | A restored wallet would show Cancelled for rows that are paid |
+| Pay under A, and say so | The command with B has succeeded, so a script repeats it, by when another list may be the latest |
+| **Refuse, and name A** | Chosen. The page goes on to the review of A |
+
+An earlier phone's list has no name that the wallet could show, so continuing it still gives it a second one. That remains a limit of the guide.
+
 ## What is no longer refused
 
 A list was refused if any kept payment had paid one of its accounts. Now only the latest list counts. A rejected row that the user pays

@@ -20,7 +20,7 @@ payments, moved into the library, and the takeover, the reading of the latest li
 | An upgraded wallet without a proof of format 5 | It signs with `Since` = its accounted count, and queues a forgotten row again once the proof shows only own entries | Refusing until a balance check, which costs every offline buyer a code. Now only one who skipped receipts needs a second |
 | An upgraded wallet that finds another phone's entries of format 4 | It stops | Tolerating them. Its first proof cannot tell them from a takeover, so the lost phone would replace the restored one |
 | Old retries and corrections | They stay payments of their own until `Retry` merges them, matching paid rows by recipient and amount before offsets | Offsets alone: an old retry of the second of two equal rows has offset 0, so that row would be paid again |
-| Continuing an own list under a new key | The order is renamed, and the old key is pruned | Two orders with one ID, of which the older pays again once the ledger has forgotten |
+| Continuing an own list under a new key | It is refused, and the error names the list's key | Two orders with one ID, of which the older pays again once the ledger has forgotten. Renaming the order, which [paid twice](lists-by-name.md#a-list-keeps-its-name) |
 | Where the latest list begins | The reader stops when it has read every number between another list and a part that can begin this one, or 192 entries without a part | Stopping at the first part of another list, which is wrong if a lost packet reorders them. Always reading 192 entries takes about an hour for a payer of weekly lists |
 | The latest list of formats 2 to 4 | All list rows within 192 entries count as one list, and continuing dismisses them | Finding its start by a list start, a short part or a repeated recipient. Each is a guess, and guessing too late pays twice. A dismissed row says only that money may have moved, which is true |
 | A store of 0.1.0 | Any transaction that it does not name counts as unknown | The estimate of 0.4.0, which could miss a restore |

@@ -44,7 +44,10 @@ func TestCorrectedListAndFurtherBuyer(t *testing.T) {
 		requireKind(t, getError(seller.Pay(renamed)), "repeated_list")
 		corrected.AllowRetry()
 		renamed.ContinueLatestList()
-		for _, order := range []*Order{corrected, renamed} {
+		requireKind(t, getError(seller.Pay(renamed)), "other_list_name")
+		extended := buildList("first", 3)
+		extended.AllowRetry()
+		for _, order := range []*Order{corrected, extended} {
 			if rows := payList(order).Rows; rows[0].Reason != client.ReasonAlreadyPaid || rows[1].Status != client.StatusConfirmed || rows[1].Reason != "" {
 				t.Errorf("the rows are %+v, expected one that was paid earlier and one that is paid now", rows)
 			}

@@ -127,6 +127,10 @@ func TestListReceiptsAndHistoryWhileStopped(t *testing.T) {
 		}
 		requireKind(t, getError(payer.ParseList(file, nil).NewOrder("list")), "invalid_list")
 		options.AccountColumn, options.AmountColumn = "No", "Sum"
+		twice := fmt.Appendf(nil, "%s%s;1\n", file, ledger.FormatAccount(1))
+		requireKind(t, getError(payer.ParseList(twice, options).NewOrder("twice")), "invalid_list")
+		options.Ignored = "repeated-accounts"
+		must(payer.ParseList(twice, options).NewOrder("twice"))
 		list := payer.ParseList(file, options)
 		requireKind(t, payer.RequestRefresh(), "not_started")
 		must(0, payer.Start(nil))

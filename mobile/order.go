@@ -50,7 +50,8 @@ func (o *Order) AllowHeld() { o.order.PaysHeld = true }
 // AllowRepeat answers repeated_list: this is a new list, and pays every row.
 func (o *Order) AllowRepeat() { o.order.IsRepeat = true }
 
-// ContinueLatestList answers repeated_list: this is that list, and pays only its unpaid rows.
+// ContinueLatestList answers repeated_list: this is that list, and pays only its unpaid rows. It is for the list of an
+// earlier phone. A list that this wallet has gives other_list_name, and is finished under its own key with AllowRetry.
 func (o *Order) ContinueLatestList() { o.order.ContinuesLatestList = true }
 
 // ParseAmount returns the minor units of an amount that a person typed, in any script.
@@ -114,7 +115,7 @@ func (w *Wallet) ParseList(data []byte, options *ListOptions) *List {
 	parsed, err := payout.ReadList(data, payout.Options{
 		Currency: w.currency, IsForm: true, Worksheet: options.Worksheet, AccountColumn: options.AccountColumn, AmountColumn: options.AmountColumn,
 		Separator: amount.ParseSeparator(options.DecimalSeparator), CommasSeparateColumns: options.CommasSeparateColumns,
-		Ignored: strings.Fields(options.Ignored),
+		Ignored: strings.Fields(options.Ignored), AllowsRepeatedAccounts: true, // The ledger enforces the rule of a payout.
 	})
 	if err == nil {
 		err = wallet.CheckListSize(len(parsed.Rows))

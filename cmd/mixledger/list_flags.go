@@ -19,14 +19,16 @@ type listFlags struct {
 	DecimalSeparator string `group:"File layout" enum:"detect,point,comma" default:"detect" help:"One of ${enum}."`
 
 	CommasSeparateColumns bool     `group:"File layout" help:"Read an unquoted 12,50 as the amount 12 and the next column."`
-	Ignore                []string `group:"File layout" placeholder:"MARK" help:"Pay the rows that MARK singles out: column-LETTER, colours or repeated-references. Repeatable."`
+	Ignore                []string `group:"File layout" placeholder:"MARK" help:"Pay the rows that MARK singles out: column-LETTER, colours, repeated-references, or repeated-accounts in a list of own money. Repeatable."`
+
+	allowsRepeatedAccounts bool
 }
 
 func (f *listFlags) readList(currency amount.Currency) (*payout.List, error) {
 	return payout.ReadFile(f.File, payout.Options{
 		Currency: currency, AccountColumn: f.AccountColumn, AmountColumn: f.AmountColumn, ReferenceColumn: f.ReferenceColumn,
 		Worksheet: f.Sheet, Encoding: f.Encoding, Separator: amount.ParseSeparator(f.DecimalSeparator),
-		CommasSeparateColumns: f.CommasSeparateColumns, Ignored: f.Ignore,
+		CommasSeparateColumns: f.CommasSeparateColumns, Ignored: f.Ignore, AllowsRepeatedAccounts: f.allowsRepeatedAccounts,
 	})
 }
 

@@ -66,8 +66,8 @@ func (f *paymentFlags) followPayment(ctx context.Context, command wallet.Command
 		return errors.Join(newHeldError(summary.Key), err)
 	case summary.IsAbandoned:
 		return errors.Join(client.ErrReplaced, err)
-	case slices.ContainsFunc(summary.Rows, wallet.IsForgotten):
-		return errors.Join(wallet.NewError(wallet.KindForgottenKey, "error.key_may_be_forgotten"), err)
+	case wallet.CheckForgotten(summary.Payment) != nil:
+		return errors.Join(wallet.CheckForgotten(summary.Payment), err)
 	case command.Order.HasDefaultName && summary.EarlierCount > 0 && !command.Order.ContinuesLatestList:
 		return errors.Join(fmt.Errorf("an earlier list named %s paid %d of these rows, which got nothing now. If this file is a new list, pay "+
 			"the rows that mixledger wallet status %[1]s calls already paid, under a new --id", wallet.QuoteText(summary.Key), summary.EarlierCount), err)
@@ -75,7 +75,7 @@ func (f *paymentFlags) followPayment(ctx context.Context, command wallet.Command
 		return errors.Join(fmt.Errorf("the payment leaves later; do not pay again or in cash. Send it now with mixledger wallet send %s", wallet.QuoteText(summary.Key)), err)
 	case !summary.Status.IsFinal() && (f.Wait > 0 || err != nil):
 		return errors.Join(fmt.Errorf("no proof yet, and the payment may still go through; do not pay again or in cash. Follow it with mixledger wallet status %s", wallet.QuoteText(summary.Key)), err)
-	case summary.Status.IsFinal() && command.Order.IsRetry && !command.Order.HasDefaultName && slices.ContainsFunc(summary.Rows, wallet.IsRetriable):
+	case summary.Status.IsFinal() && command.Order.IsRetry && !command.Order.HasDefaultName && wallet.HasRetriableRow(summary.Payment):
 		return errors.Join(fmt.Errorf("the payment is %s; repeating the command tries what is unpaid again", strings.ToLower(summary.Label)), err)
 	case summary.Status.IsFinal() && !isExpected:
 		return errors.Join(fmt.Errorf("the payment is %s", strings.ToLower(summary.Label)), err)
@@ -204,7 +204,8 @@ func addOrderRemedy(order wallet.Order, err error) error {
 // remedies names the flag or command that answers an error.
 var remedies = map[wallet.ErrorKind]string{
 	wallet.KindRepeatedPayment: "see mixledger wallet status, and pass a new --id to pay again",
-	wallet.KindRepeatedList:    "pass --repeat if this is a new list that pays them again, or --continue if it is that list",
+	wallet.KindRepeatedList:    "pass --repeat if this is a new list that pays them again. If it is that list, pass its name as --id, or --continue if no name is shown",
+	wallet.KindOtherListName:   "pass that name in place of this one, without --continue",
 	wallet.KindCancelledRows:   "pass --pay-cancelled to pay what was cancelled",
 	wallet.KindHeldRows:        "ask the recipients, and pass --pay-held if the money has not arrived",
 	wallet.KindForgottenKey:    "if this ID is new, run mixledger wallet confirm-new-ids once, and repeat this command",
@@ -225,7 +226,7 @@ type walletPayListCommand struct {
 	Payout   string `placeholder:"NAME" help:"Name of an approved payout. The ledger then skips accounts that anyone has paid under it."`
 	Total    string `placeholder:"'AMOUNT CODE'" help:"The total that you intend to pay, such as '225.50 USD'. Required if the file has text outside its table."`
 	Repeat   bool   `xor:"latest" help:"This is a new list, although it pays accounts of the latest list."`
-	Continue bool   `xor:"latest" help:"This is the latest list under another name, so pay only its unpaid rows."`
+	Continue bool   `xor:"latest" help:"This is the latest list of an earlier phone, whose name is unknown, so pay only its unpaid rows."`
 	retryFlags
 	paymentFlags
 }
@@ -235,6 +236,7 @@ func (c *walletPayListCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	c.allowsRepeatedAccounts = strings.TrimSpace(c.Payout) == ""
 	list, err := c.readValidList(reply.Currency)
 	if err != nil {
 		return err

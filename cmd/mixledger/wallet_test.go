@@ -162,7 +162,8 @@ func TestWalletPaysAnIDAndAListOnce(t *testing.T) {
 	for range 2 {
 		shell.requireSuccess("pay-list list.csv --total 12.50XTS --id market --wait 0", `header in row 2, accounts from column A "Account"`, "12.50 XTS to 2 accounts")
 	}
-	shell.requireRefusal("pay-list list.csv --total 12.50XTS --wait 0", "latest list, market", "--repeat", "--continue")
+	shell.requireRefusal("pay-list list.csv --total 12.50XTS --wait 0", "latest list, market", "--repeat", "--id")
+	shell.requireRefusal("pay-list list.csv --total 12.50XTS --id second --continue --wait 0", "under the name market")
 	shell.requireSuccess("pay-list list.csv --total 12.50XTS --repeat --id second --wait 0")
 	shell.requireSuccess("cancel second --wait 0", "Not cancelled yet")
 	shell.requireSuccess("status second", "Cancelling")
@@ -274,4 +275,13 @@ func TestCommandWaitsForAWalletThatIsStarting(t *testing.T) {
 	go func() { _ = server.Serve(listener) }()
 	defer server.Close()
 	shell.requireNoError(<-results)
+}
+
+func TestWalletPaysARepeatedAccountOnlyByChoice(t *testing.T) {
+	shell := newWalletShell(t)
+	shell.startOfflineWallet("wallet", 0)
+	shell.writeFile("list.csv", fmt.Sprintf("account,amount\n%[1]s,5\n%[2]s,6\n%[1]s,7\n", ledger.FormatAccount(1), ledger.FormatAccount(2)))
+	shell.requireRefusal("pay-list list.csv --wait 0", "rows 2, 4", "--ignore repeated-accounts")
+	shell.requireRefusal("pay-list list.csv --wait 0 --ignore repeated-accounts --payout week", "a payout pays each account once")
+	shell.requireSuccess("pay-list list.csv --wait 0 --ignore repeated-accounts", "18.00 XTS")
 }

@@ -23,10 +23,12 @@ const (
 	KindOwnAccount      ErrorKind = "own_account"
 	KindRepeatedList    ErrorKind = "repeated_list"
 	KindRepeatedPayment ErrorKind = "repeated_payment"
+	KindOtherListName   ErrorKind = "other_list_name"
 	KindNameInUse       ErrorKind = "name_in_use"
 	KindCancelledRows   ErrorKind = "cancelled_rows"
 	KindHeldRows        ErrorKind = "held_rows"
 	KindForgottenKey    ErrorKind = "key_may_be_forgotten"
+	KindForgottenOldKey ErrorKind = "old_key_may_be_forgotten"
 	KindReadingHistory  ErrorKind = "reading_history"
 	KindNotSynchronized ErrorKind = "not_synchronized"
 	KindNotConnected    ErrorKind = "not_connected"
@@ -101,6 +103,7 @@ var clientErrors = []struct {
 	{client.ErrRepeatsLatestList, KindRepeatedList},
 	{client.ErrNoLatestList, "no_latest_list"},
 	{client.ErrReadingHistory, KindReadingHistory},
+	{client.ErrOldKeyMayBeForgotten, KindForgottenOldKey},
 	{client.ErrKeyMayBeForgotten, KindForgottenKey},
 	{client.ErrWrongNetwork, "wrong_network"},
 	{client.ErrWrongSale, KindWrongSale},
@@ -115,6 +118,9 @@ func GetErrorKind(err error) ErrorKind {
 	if tagged, ok := errors.AsType[kindError](err); ok {
 		return tagged.kind
 	}
+	if _, ok := errors.AsType[*client.OtherKeyError](err); ok {
+		return KindOtherListName
+	}
 	for _, entry := range clientErrors {
 		if errors.Is(err, entry.sentinel) {
 			return entry.kind
@@ -127,6 +133,9 @@ func GetErrorKind(err error) ErrorKind {
 func translateError(catalogue *locale.Catalogue, err error) (message string, found bool) {
 	if translatable, ok := errors.AsType[*messageError](err); ok {
 		return catalogue.Format(translatable.key, translatable.arguments...), true
+	}
+	if other, ok := errors.AsType[*client.OtherKeyError](err); ok {
+		return catalogue.Format("error.other_list_name", QuoteText(other.Key)), true
 	}
 	switch latest, isLatest := errors.AsType[*client.LatestListError](err); {
 	case isLatest && latest.IsIncomplete:

@@ -242,6 +242,10 @@ func TestListUnderANewNameIsRefusedUntilItsCaseIsStated(t *testing.T) {
 					underPayout.Payout = "week"
 					p.requireRefusal(underPayout, KindRepeatedList)
 					order.IsRepeat, order.ContinuesLatestList = isNewList, !isNewList
+					if name == "same wallet" && !isNewList {
+						p.requireRefusal(order, KindOtherListName)
+						order.Key = "week-1"
+					}
 					for range 2 {
 						if summary := p.payOrder(order); !summary.IsSettled {
 							t.Fatalf("the list reads %q", FormatNotice(summary.Notice))
@@ -263,6 +267,7 @@ func TestContinuedListRetriesItsRejectedRowsButNoCancelledOne(t *testing.T) {
 		p.payCancelledList(1, 2)
 		order := buildListOrder("renamed", 1, 2)
 		order.ContinuesLatestList = true
+		p.restoreFromPhrase()
 		p.requireRefusal(order, KindCancelledRows)
 
 		order = buildListOrder("large", 3, 4)
@@ -349,4 +354,24 @@ func TestRowThatWasPaidAtAnotherAmountIsNeitherPaidNorUnpaid(t *testing.T) {
 			t.Errorf("the summary for %s is %+v, expected a warning", reason, summary)
 		}
 	}
+}
+
+// The ledger would not know a second name, so the restored wallet would pay the list again under it.
+func TestOwnListGetsNoSecondName(t *testing.T) {
+	runPayer(t, func(t *testing.T, p *testPayer) {
+		p.payOrder(buildListOrder("week-1", 1, 2))
+		order := buildListOrder("week-2", 1, 2, 3)
+		order.ContinuesLatestList = true
+		_, err := p.tryOrder(order)
+		if requireKind(t, err, KindOtherListName); !strings.Contains(FormatError(err), "under the name week-1") {
+			t.Errorf("the error is %q, expected the name week-1", FormatError(err))
+		}
+		if payments := p.Client.ListPayments(); len(payments) != 1 || payments[0].Key != "week-1" {
+			t.Errorf("the payments are %+v, expected only week-1", payments)
+		}
+		p.payOrder(buildListOrder("other accounts", 4, 5))
+		p.restoreFromPhrase()
+		p.payOrder(buildListOrder("week-1", 1, 2, 3))
+		p.expectPaid(1, 2, 3, 4, 5)
+	})
 }

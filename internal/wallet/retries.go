@@ -34,9 +34,26 @@ func CanRetry(payment client.Payment) bool {
 	return payment.SaleID == "" && (payment.Status.IsFinal() || payment.Status == client.StatusHeld)
 }
 
-// IsRetriable reports whether a later attempt with the same rows would try to pay row.
-func IsRetriable(row client.Row) bool {
-	return !row.IsDropped && (IsUnpaid(row) || IsForgotten(row) || row.Status == client.StatusHeld)
+// IsRetriable reports whether a later attempt with the same rows would be able to pay row of payment.
+func IsRetriable(payment client.Payment, row client.Row) bool {
+	return !row.IsDropped && (IsUnpaid(row) || IsForgotten(row) && !payment.IsKeyOld || row.Status == client.StatusHeld)
+}
+
+// HasRetriableRow reports whether any row of payment satisfies IsRetriable.
+func HasRetriableRow(payment client.Payment) bool {
+	return slices.ContainsFunc(payment.Rows, func(row client.Row) bool { return IsRetriable(payment, row) })
+}
+
+// CheckForgotten returns an error if a row of payment satisfies IsForgotten. It has KindForgottenKey if
+// client.Client.ConfirmNewKeys lets a later attempt pay that row, and otherwise KindForgottenOldKey.
+func CheckForgotten(payment client.Payment) error {
+	switch {
+	case !slices.ContainsFunc(payment.Rows, IsForgotten):
+		return nil
+	case payment.IsKeyOld:
+		return NewError(KindForgottenOldKey, "error.old_key_may_be_forgotten")
+	}
+	return NewError(KindForgottenKey, "error.key_may_be_forgotten")
 }
 
 // RetryPlan describes the later attempt that an order would start.
@@ -63,7 +80,7 @@ func (s *Session) PlanRetry(order Order) *RetryPlan {
 	if err != nil || !CanRetry(earlier) || order.IsCarried && needsSignal || order.Revision != "" && order.Revision != ComputeRevision(earlier) {
 		return nil
 	}
-	plan := &RetryPlan{Earlier: earlier, IsForgotten: slices.ContainsFunc(earlier.Rows, IsForgotten), PayoutID: order.convert().PayoutID}
+	plan := &RetryPlan{Earlier: earlier, IsForgotten: GetErrorKind(CheckForgotten(earlier)) == KindForgottenKey, PayoutID: order.convert().PayoutID}
 	if len(plan.PayoutID) == 0 {
 		plan.PayoutID = earlier.PayoutID
 	}
@@ -131,8 +148,10 @@ func (s *Session) PrepareRetry(key string, replacements map[int]ledger.Output) (
 		return Order{}, NewError(KindNothingToRetry, "error.sale_not_retriable")
 	case len(s.getLaterKeys()[key]) > 0:
 		return Order{}, NewError(KindNothingToRetry, "error.rows_replaced")
-	case !CanRetry(payment) || !slices.ContainsFunc(payment.Rows, IsRetriable):
+	case !CanRetry(payment) || !HasRetriableRow(payment) && CheckForgotten(payment) == nil:
 		return Order{}, NewError(KindNothingToRetry, "error.nothing_to_retry")
+	case !HasRetriableRow(payment):
+		return Order{}, CheckForgotten(payment)
 	}
 	order := Order{Key: key, IsList: payment.IsList, PayoutID: payment.PayoutID, IsRetry: true, Revision: ComputeRevision(payment)}
 	order.Payout, order.IsCarried = s.GetOverview().GetPayoutName(payment), payment.IsCarried && !payment.IsSentDirectly

@@ -236,6 +236,9 @@ func (s Snapshot) describeFinalPayment(summary Summary, tally rowTally) Notice {
 	if summary.IsAbandoned {
 		addSentence("detail.abandoned")
 	}
+	if summary.IsKeyOld && slices.Contains(tally.reasons, client.ReasonKeyMayBeForgotten) {
+		addSentence("detail.old_key_forgotten")
+	}
 	if summary.DroppedTotal != "" {
 		addSentence("detail.dropped_total", summary.DroppedTotal)
 	}

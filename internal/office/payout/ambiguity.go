@@ -20,13 +20,16 @@ import (
 // The values of Ambiguity.Key. That of a column is "column-" and its letters.
 const (
 	KeyColours            = "colours"
+	KeyRepeatedAccounts   = "repeated-accounts"
 	KeyRepeatedReferences = "repeated-references"
 )
+
+const cancelRemedy = "delete the rows that are not due"
 
 // maxNamedRowCount bounds Ambiguity.Rows.
 const maxNamedRowCount = 20
 
-// Ambiguity is a column, a colour or a repeated reference that singles out some rows, which may not be due.
+// Ambiguity is a column, a colour or a repeated reference or account that singles out some rows, which may not be due.
 type Ambiguity struct {
 	Key string `json:"key"` // for Options.Ignored
 	// Message names the rows, and unless IsIgnored is set, the remedies.
@@ -130,7 +133,6 @@ func encodeColours(row sheet.Row) string {
 }
 
 func (r *listReader) listAmbiguities() {
-	const cancelRemedy = "delete the rows that are not due"
 	marks := &r.marks
 	for _, index := range slices.Sorted(maps.Keys(marks.columns)) {
 		column := Column{Letter: sheet.FormatColumn(index)}
@@ -156,6 +158,26 @@ func (r *listReader) listAmbiguities() {
 	if marks.repeated.rowCount > 0 {
 		r.addAmbiguity(KeyRepeatedReferences, mergeGroups([]rowGroup{marks.repeated}), cancelRemedy,
 			"a reference is repeated, so a household may be paid twice: %s", strings.Join(marks.repetitions, "; "))
+	}
+}
+
+// checkRepeatedAccounts follows the parsing of the rows.
+func (r *listReader) checkRepeatedAccounts() {
+	if !r.options.AllowsRepeatedAccounts {
+		return
+	}
+	rowCounts := make(map[uint32]int, len(r.Rows))
+	for _, row := range r.Rows {
+		rowCounts[row.Recipient]++
+	}
+	var repeated rowGroup
+	for _, row := range r.Rows {
+		if rowCounts[row.Recipient] > 1 {
+			repeated.addRows(row.Number)
+		}
+	}
+	if repeated.rowCount > 0 {
+		r.addAmbiguity(KeyRepeatedAccounts, repeated, cancelRemedy, "an account is repeated, so it would be paid more than once: %s", repeated)
 	}
 }
 

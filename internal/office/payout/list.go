@@ -42,6 +42,9 @@ type Options struct {
 	CommasSeparateColumns bool
 	// Ignored holds the Ambiguity.Key of each mark that the user has chosen to ignore.
 	Ignored []string
+	// AllowsRepeatedAccounts makes an account in several rows an Ambiguity, and not a Problem. It is for a list of own
+	// money, since a payout pays each account once.
+	AllowsRepeatedAccounts bool
 	// IsForm words the remedies for the user of a page or an app, who has no command-line flags.
 	IsForm bool
 	// IsTextReference refuses a reference that a workbook stores as a number, and so without leading zeros or a 16th digit.

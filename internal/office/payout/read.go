@@ -246,6 +246,7 @@ func (r *listReader) parseRecords() {
 	for _, current := range payments {
 		r.parseRecord(current)
 	}
+	r.checkRepeatedAccounts()
 	r.checkFooter(footer)
 }
 
@@ -261,7 +262,7 @@ func (r *listReader) parseRecord(current record) {
 		r.addProblem(current.number, "account is %s", current.account.Value)
 	case err != nil:
 		r.addProblem(current.number, "%v", err)
-	case isDuplicate:
+	case isDuplicate && !r.options.AllowsRepeatedAccounts:
 		r.addProblem(current.number, "account %s is also in row %d; a payout pays each account once", ledger.FormatAccount(account), firstRow)
 	default:
 		r.firstRows[account] = current.number

@@ -21,7 +21,7 @@ func (b *Book) PrepareFirstAttempt(order *Order, isRepeat bool) {
 // isRetry is set, the rows that the ledger has refused stay so.
 func (b *Book) PrepareLaterAttempt(order, previous *Order, isRetry bool) {
 	order.ID, order.OutcomeEnd, order.IsKeyNew = previous.ID, previous.OutcomeEnd, b.AreKeysNew
-	order.HasOldID = previous.HasOldID || slices.ContainsFunc(previous.Rows, Row.isRepeatOfOtherWallet)
+	order.HasOldID = previous.IsKnownToOtherWallet()
 	order.NeedsProof = false // The ledger judges the rows under the inherited ID.
 	if order.ID == nil {
 		order.ID = DeriveOrderID(b.config.Key, order.Key)
@@ -74,6 +74,11 @@ func (o *Order) getGroup(row Row) uint32 {
 // overlaps takes two rows of one group.
 func (o *Order) overlaps(row, other Row) bool {
 	return !o.IsList || other.Offset < row.Offset+row.Amount && row.Offset < other.Offset+other.Amount
+}
+
+// IsKnownToOtherWallet returns HasOldID for the order's next attempt.
+func (o *Order) IsKnownToOtherWallet() bool {
+	return o.HasOldID || slices.ContainsFunc(o.Rows, Row.isRepeatOfOtherWallet)
 }
 
 // isRepeatOfOtherWallet reports whether the ledger has answered the row from a record, which an own attempt would not need.

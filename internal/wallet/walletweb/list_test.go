@@ -10,6 +10,7 @@ import (
 	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/lab/inprocess"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/wallet"
 )
 
 const unknownAccount = 5000
@@ -69,7 +70,8 @@ func TestFileOfOneNameIsCorrectedOrRenamed(t *testing.T) {
 		page.waitForText(n, "Paid, and verified")
 
 		page.uploadList("renamed", []uint32{1, 2, 3, 4})
-		page.submitForm("confirm", map[string]string{"latest": "same"}, nil)
+		page.submitForm("confirm", map[string]string{"latest": "same"}, nil, "already have a list named “week-2”", "nothing now: 3. Rows to pay now: 1")
+		page.submitForm("confirm", nil, nil)
 		page.waitForText(n, "1 of 4 rows paid now")
 		page.requireSpent(n, 700)
 	})
@@ -143,4 +145,44 @@ func TestRestoredWalletTakesOverAndTheReplacedOneSaysSo(t *testing.T) {
 			replaced.openPath(path, "Another phone", "restore it from the recovery phrase")
 		}
 	})
+}
+
+// fixedClient has one payment.
+type fixedClient struct {
+	wallet.Client
+	payment client.Payment
+}
+
+func (c fixedClient) GetPayment(string) (client.Payment, error) { return c.payment, nil }
+
+func TestConfirmationOfNewKeysIsOfferedOnlyWhereItHelps(t *testing.T) {
+	for _, isKeyOld := range []bool{false, true} {
+		page, expectedKind := openPage(t, buildOfflineConfig()), wallet.KindForgottenKey
+		row := client.Row{Status: client.StatusRejected, Reason: client.ReasonKeyMayBeForgotten}
+		row.Recipient, row.Amount = client.AccountFromIndex(1), 100
+		payment := client.Payment{Key: "week", Status: row.Status, Rows: []client.Row{row}, IsList: true, IsKeyOld: isKeyOld}
+		page.session.Client = fixedClient{page.session.Client, payment}
+		if page.openPath("payment?key=week"); page.hasText(`id="retry"`) == isKeyOld || page.hasText("Ask the office who was paid") != isKeyOld {
+			t.Errorf("with IsKeyOld %v the payment is:\n%s", isKeyOld, page.body)
+		}
+		if page.uploadList("week", []uint32{1}); page.hasText(`name="new_keys"`) == isKeyOld {
+			t.Errorf("with IsKeyOld %v the review is:\n%s", isKeyOld, page.body)
+		}
+		if isKeyOld {
+			expectedKind = wallet.KindForgottenOldKey
+		}
+		if kind := wallet.GetErrorKind(wallet.CheckForgotten(payment)); kind != expectedKind {
+			t.Errorf("the commands' error has the kind %s, expected %s", kind, expectedKind)
+		}
+	}
+}
+
+func TestRepeatedAccountIsPaidOnlyByChoiceAndNotUnderAPayout(t *testing.T) {
+	page := openPage(t, buildOfflineConfig())
+	fields := map[string]string{"name": "march", "rows": fmt.Sprintf("account,amount\n%[1]s,1\n%[1]s,2\n", ledger.FormatAccount(1))}
+	page.submitForm("list", fields, nil, `name="ignore" value="repeated-accounts"`, "rows 2, 3")
+	fields["ignore"], fields["payout"] = "repeated-accounts", "week"
+	page.submitForm("list", fields, nil, "a payout pays each account once")
+	fields["payout"] = ""
+	page.submitForm("list", fields, nil, "Do you want to pay this?", "3.00 XTS")
 }

@@ -116,10 +116,15 @@ func (s *Server) buildListOrder(stored draft, list *payout.List) (wallet.Order, 
 		order.NameListAfterFile(stored.File.Name)
 		order.HasDefaultName = false
 	}
+	return s.allowListRetry(order), nil
+}
+
+// allowListRetry makes order a later attempt of the payment with its key, if any, in that payment's present state.
+func (s *Server) allowListRetry(order wallet.Order) wallet.Order {
 	if earlier, err := s.session.Client.GetPayment(order.Key); err == nil {
 		order.IsRetry, order.Revision = true, wallet.ComputeRevision(earlier)
 	}
-	return order, nil
+	return order
 }
 
 // readList returns the list also if its rows have problems.
@@ -137,6 +142,7 @@ func (s *Server) readList(stored draft) (*payout.List, error) {
 		Currency: s.session.Currency, Separator: amount.ParseSeparator(stored.Form.Get("separator")), IsForm: true,
 		Worksheet: stored.Form.Get("sheet"), AccountColumn: stored.Form.Get("account_column"), AmountColumn: stored.Form.Get("amount_column"),
 		CommasSeparateColumns: stored.Form.Has("commas"), Ignored: stored.Form["ignore"],
+		AllowsRepeatedAccounts: strings.TrimSpace(stored.Form.Get("payout")) == "",
 	})
 	if err != nil {
 		return nil, err
@@ -179,7 +185,7 @@ func (s *Server) showReview(writer http.ResponseWriter, request *http.Request) {
 	view.Rows, view.PaidCount = selectRowPage(request, outputs), len(order.Outputs)-len(outputs)
 	view.CanBeCode = len(outputs) == 1 && !view.UsesPayout && !order.IsList && (!order.IsRetry || order.IsCarried)
 	view.RepeatsLatestList = errors.Is(stored.Err, client.ErrRepeatsLatestList)
-	view.MayBeForgotten = errors.Is(stored.Err, client.ErrKeyMayBeForgotten) || view.Retry != nil && view.Retry.IsForgotten
+	view.MayBeForgotten = wallet.GetErrorKind(stored.Err) == wallet.KindForgottenKey || view.Retry != nil && view.Retry.IsForgotten
 	view.Total = ledger.SumOutputs(outputs)
 	s.renderPage(writer, request, "review", view)
 }
@@ -212,6 +218,12 @@ func (s *Server) confirmPayment(writer http.ResponseWriter, request *http.Reques
 		}
 	} else if err == nil {
 		_, err = s.session.PayReviewed(order, request.FormValue("repeat"))
+	}
+	if other, ok := errors.AsType[*client.OtherKeyError](err); ok && order.IsList {
+		stored.Order.Key, stored.Order.IsRepeat, stored.Order.ContinuesLatestList = other.Key, false, false
+		stored.Order = s.allowListRetry(stored.Order)
+		s.redirectToDraft(writer, "review", stored, nil)
+		return
 	}
 	if err != nil && slices.Contains(reviewErrorKinds, wallet.GetErrorKind(err)) {
 		stored.Order.IsRepeat, stored.Order.ContinuesLatestList = order.IsRepeat, order.ContinuesLatestList

@@ -48,7 +48,7 @@ func (s *Server) renderPayment(writer http.ResponseWriter, request *http.Request
 	}
 	var retriable, others []paymentRow
 	for index, row := range view.Rows {
-		if wallet.CanRetry(payment) && len(overview.LaterKeys[payment.Key]) == 0 && wallet.IsRetriable(row) {
+		if wallet.CanRetry(payment) && len(overview.LaterKeys[payment.Key]) == 0 && wallet.IsRetriable(payment, row) {
 			retriable = append(retriable, paymentRow{row, index, wallet.IsUnpaid(row) && len(payment.PayoutID) == 0})
 		} else {
 			others = append(others, paymentRow{Row: row})
