@@ -55,15 +55,19 @@ func (a *attempt) submitRequest(ctx context.Context) error {
 	if err != nil || request.State != records.RequestApproved {
 		return err
 	}
+	request.State = records.RequestExecuted
+	if request.SettlementID != 0 { // Each row has its own outcome.
+		rejections, err := a.session.SubmitSettlement(ctx, &proposal)
+		if err != nil {
+			return err
+		}
+		return a.store.Update(ctx, func(tx *records.Tx) error {
+			return errors.Join(tx.SetClaimOutcomes(request.SettlementID, proposal.Outputs, rejections), tx.UpdateRequest(request))
+		})
+	}
 	result, err := a.session.SubmitProposal(ctx, &proposal)
 	if err != nil {
 		return err
-	}
-	request.State = records.RequestExecuted
-	if request.SettlementID != 0 { // Each row has its own outcome.
-		return a.store.Update(ctx, func(tx *records.Tx) error {
-			return errors.Join(tx.SetClaimOutcomes(request.SettlementID, proposal.Outputs, result.Outcomes), tx.UpdateRequest(request))
-		})
 	}
 	request.Message = describeError(errors.Join(append(result.Rejections, result.Warnings...)...))
 	if len(result.Rejections) > 0 && !result.IsPartial {

@@ -82,11 +82,11 @@ func (t *Tx) ListEarlierClaims(account uint32) ([]EarlierClaim, error) {
 		WHERE account = ? AND (is_redeemed OR state IN ('waiting', 'approved')) ORDER BY settlements.id DESC`, account)
 }
 
-// SetClaimOutcomes stores the outcome of each of outputs, the rows of the settlement with settlementID.
-func (t *Tx) SetClaimOutcomes(settlementID int64, outputs []ledger.Output, outcomes []ledger.Outcome) (err error) {
-	for index, outcome := range outcomes {
-		err = errors.Join(err, t.execute(`UPDATE claims SET is_redeemed = ?1, rejection = iif(?1, '', ?2) WHERE settlement_id = ?3 AND account = ?4`,
-			outcome == ledger.OutcomeConfirmed, outcome.String(), settlementID, outputs[index].Recipient))
+// SetClaimOutcomes stores the rejection of each of outputs, the rows of the settlement with settlementID. An empty one means redeemed.
+func (t *Tx) SetClaimOutcomes(settlementID int64, outputs []ledger.Output, rejections []string) (err error) {
+	for index, rejection := range rejections {
+		err = errors.Join(err, t.execute(`UPDATE claims SET is_redeemed = ?, rejection = ? WHERE settlement_id = ? AND account = ?`,
+			rejection == "", rejection, settlementID, outputs[index].Recipient))
 	}
 	return err
 }

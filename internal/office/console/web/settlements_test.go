@@ -7,6 +7,12 @@ import (
 	"testing/synctest"
 
 	"github.com/xuri/excelize/v2"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/office"
+	"github.com/bilvana/mixledger/internal/office/api/apitest"
+	"github.com/bilvana/mixledger/internal/office/console/records"
 )
 
 func buildSettlement(rows, rowCount, total string) []string {
@@ -73,5 +79,33 @@ func TestBankAccountThatWouldReachTheBankAlteredIsRefused(t *testing.T) {
 		for _, text := range []string{"+254700111222", "1.23457E+17", "001\u202e23"} {
 			s.requireRefusal("row 2: the bank account is", "finance", "/settlements", buildSettlement("100008,10,INV-1,Bakery,"+text+"\n", "1", "10")...)
 		}
+	})
+}
+
+func TestBankPaysWhatWasRedeemedBeforeAnApproverWasRevoked(t *testing.T) {
+	runSite(t, 2, func(_ *testing.T, s *site) {
+		form := buildSettlement("100008,10,INV-1,Bakery,00111\n100105,20,INV-2,Grocer,00222\n", "2", "30")
+		s.submitForm("finance", "/settlements", form...)
+		s.stopRunner()
+		for index := range s.inboxes {
+			s.signReview(index, s.reviewRequest(index, form[4:]...))
+		}
+		// The first row executes, as if the second had not fitted its block.
+		var proposal office.Proposal
+		s.update(func(tx *records.Tx) error { return tx.ReadDocument(1, records.DocumentProposal, &proposal) })
+		s.network.Execute(ledger.UnsignedTransaction{
+			Kind: proposal.Kind, Salt: proposal.Salt, Outputs: proposal.Outputs[:1],
+			ExpirySlot: proposal.ExpirySlot, RepeatSlot: proposal.RepeatSlot, KnownHeight: proposal.KnownHeight,
+		}, "approver-1", "approver-2")
+		replacement := office.NewRolesAction(ledger.RoleApprover, []chain.Key{apitest.DerivePublicKey("approver-2")}, []chain.Key{apitest.DerivePublicKey("approver-3")})
+		s.network.Execute(ledger.UnsignedTransaction{
+			Kind: replacement.Kind, RoleChanges: replacement.RoleChanges, ExpirySlot: proposal.ExpirySlot, KnownHeight: proposal.KnownHeight,
+		}, "approver-1", "approver-2")
+		s.startConsole()
+		s.waitForJobs()
+		s.requirePaid(-10, 0)
+		s.sendRequest("finance", http.MethodPost, "/settlements/1/bank", "format", "csv").require(http.StatusOK, "Bakery").requireAbsent("Grocer")
+		s.requirePage("finance", "/settlements/1", "Rejected an approver's key was revoked")
+		s.submitForm("finance", "/settlements", buildSettlement("100105,20,INV-2,Grocer,00222\n", "1", "20")...)
 	})
 }
