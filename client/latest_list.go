@@ -17,7 +17,8 @@ const disclosureRequestCount = 5
 // LatestListError reports a list under a new key that may repeat the account's latest list. For a new list, repeat
 // the order with IsRepeat. For the same list, use Key, or ContinuesLatestList if Key is empty. It matches ErrRepeatsLatestList.
 type LatestListError struct {
-	// Key and CreatedAt are those of the latest list, or zero if the wallet has read it from the ledger.
+	// Key and CreatedAt are those of the latest list. If the wallet has read it from the ledger, CreatedAt is zero, and Key
+	// spells the list's ID, which every wallet of the account understands. A list of 0.4.0 or earlier then has no Key.
 	Key       string
 	CreatedAt time.Time
 	// RowCount is the number of the order's rows whose account the latest list has, whatever its outcome there.
@@ -36,7 +37,7 @@ func (e *LatestListError) Error() string {
 // Unwrap returns ErrRepeatsLatestList.
 func (e *LatestListError) Unwrap() error { return ErrRepeatsLatestList }
 
-// OtherKeyError reports a list that the wallet has under another key. Nothing was queued: use Key with Client.Retry.
+// OtherKeyError reports a list that has another key. Nothing was queued: use Key with Client.Retry.
 type OtherKeyError struct {
 	Key string
 	// cause is nil, or the error for a key that has left the history.
@@ -44,7 +45,7 @@ type OtherKeyError struct {
 }
 
 func (e *OtherKeyError) Error() string {
-	return fmt.Sprintf("client: the wallet has this list under the key %q", e.Key)
+	return fmt.Sprintf("client: this list has the key %q", e.Key)
 }
 
 // Unwrap returns ErrPruned or ErrAlreadyFinal if the list had the caller's key before, and otherwise nil.
@@ -81,16 +82,21 @@ func (w *wallet) prepareNewKey(added *attempt, order Order, isRetry bool) error 
 	case own != nil:
 		latest, _ = w.mergeAttempts(own)
 	}
+	latestKey := latest.Key
+	if own == nil && latest.ID != nil {
+		latestKey = orderbook.FormatListKey(latest.ID)
+	}
 	switch rowCount := countSharedRows(added.Order, latest); {
 	case !order.ContinuesLatestList && !bytes.Equal(added.ID, latest.ID):
 		isUnderPayouts := len(added.PayoutID) > 0 && len(latest.PayoutID) > 0 // The ledger pays each payout's rows once.
 		if isIncomplete || rowCount > 0 && !isUnderPayouts {
-			return &LatestListError{latest.Key, latest.CreatedAt, rowCount, isIncomplete}
+			return &LatestListError{latestKey, latest.CreatedAt, rowCount, isIncomplete}
 		}
 	case len(latest.Rows) == 0 || isIncomplete && latest.ID == nil:
 		return ErrNoLatestList
-	case own != nil: // The ledger would not know a second key, so a restored wallet would pay the list again under it.
-		return &OtherKeyError{Key: own.Key}
+	case latestKey != "" && !bytes.Equal(added.ID, latest.ID):
+		// The ledger would not know a second key, so a restored wallet would pay the list again under it.
+		return &OtherKeyError{Key: latestKey}
 	default:
 		w.book.PrepareLaterAttempt(added.Order, latest, isRetry)
 	}

@@ -36,6 +36,46 @@ func (p *testPhone) expectOtherKey(method func(*Client, Order) (Payment, error),
 	}
 }
 
+// continueList returns order under the key that the wallet names for the latest list.
+func (p *testPhone) continueList(order Order) Order {
+	p.n.t.Helper()
+	order.ContinuesLatestList = true
+	_, err := p.enter((*Client).Pay, order)
+	other, isOther := errors.AsType[*OtherKeyError](err)
+	if !isOther {
+		p.n.t.Fatalf("the order %q gave %v, expected an OtherKeyError", order.Key, err)
+	}
+	order.Key, order.IsKeyNew, order.ContinuesLatestList = other.Key, false, false
+	return order
+}
+
+func TestKeyOfAnEarlierWalletsListOutlastsAFurtherRestore(t *testing.T) {
+	for name, test := range map[string]struct {
+		laterListCount int
+		expected       string
+	}{"remembered": {1, "confirmed/already_paid"}, "forgotten": {2, "rejected/key_may_be_forgotten"}} {
+		t.Run(name, func(t *testing.T) {
+			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+				n.connectPhone(0, lossless).payAndConfirm("week", buildList(2, 5)...)
+				phone := n.restoreFromPhrase(0)
+				order := phone.continueList(Order{Key: "second name", Outputs: buildList(3, 5)})
+				phone.settle((*Client).Pay, order)
+				for index := range test.laterListCount {
+					phone.settle((*Client).Pay, Order{Key: fmt.Sprint(index), Outputs: []Output{newOutput(20, 1)}, IsList: true, IsRepeat: true})
+				}
+				n.Require(phone.Close())
+				n.dropOrderRecords()
+				phone, order.IsRepeat = n.restoreFromPhrase(0), true
+				n.Require(phone.ConfirmNewKeys())
+				for range 2 {
+					n.expectRows(phone.settle((*Client).Retry, order), slices.Repeat([]string{test.expected}, 3)...)
+				}
+				n.ExpectSpent(0, 15+uint64(test.laterListCount))
+			})
+		})
+	}
+}
+
 func TestListUnderANewKeyIsRefusedUntilTheUserSaysWhichCaseItIs(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone, rows := n.newPhone(0, lossless), append(buildList(2, 5), newOutput(12, 1<<40))
@@ -85,7 +125,9 @@ func TestInterruptedListIsFinishedOrRepeatedUnderAnotherKey(t *testing.T) {
 					paidCount := lost.payFirstPartAndClose("week", rows)
 					phone, order := openSuccessor(n), Order{Key: "random", Outputs: reversed, IsKeyNew: true}
 					phone.expectLatestListError(order, paidCount, false)
-					order.IsRepeat, order.ContinuesLatestList = isRepeat, !isRepeat
+					if order.IsRepeat = isRepeat; !isRepeat {
+						order = phone.continueList(order)
+					}
 					phone.start().settle((*Client).Pay, order)
 					expected := uint64(2000)
 					if isRepeat {
@@ -103,14 +145,15 @@ func TestFirstKeyOfAContinuedListIsNoSecondPayment(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		n.connectPhone(0, lossless).payAndConfirm("week", buildList(2, 5)...)
 		phone, first := n.restoreFromPhrase(0), Order{Key: "week", Outputs: buildList(3, 5), IsRepeat: true}
-		_, err := phone.enter((*Client).Pay, Order{Key: "random", Outputs: first.Outputs, ContinuesLatestList: true})
+		continued := phone.continueList(Order{Key: "random", Outputs: first.Outputs})
+		_, err := phone.Pay(continued)
 		n.Require(err)
 		_, err = phone.Pay(first)
 		n.expectError(err, ErrPaymentOpen)
-		phone.waitForStatus("random", StatusConfirmed, settleTimeout)
+		phone.waitForStatus(continued.Key, StatusConfirmed, settleTimeout)
 		n.expectRows(phone.settle((*Client).Pay, first), slices.Repeat([]string{"confirmed/already_paid"}, 3)...)
-		phone.start().expectOtherKey((*Client).Retry, Order{Key: "random", Outputs: buildList(4, 5)}, "week")
-		phone.expectOtherKey((*Client).Retry, Order{Key: "random"}, "week")
+		phone.start().expectOtherKey((*Client).Retry, continued, "week")
+		phone.expectOtherKey((*Client).Retry, Order{Key: continued.Key}, "week")
 		if n.ExpectSpent(0, 15); len(phone.ListPayments()) != 1 {
 			n.t.Errorf("the payments are %+v, expected one", phone.ListPayments())
 		}
@@ -191,7 +234,10 @@ func TestListWithAnUndisclosedTransactionPaysNoRowAgain(t *testing.T) {
 				lost.payAndConfirm("week", rows...)
 				n.Require(lost.Close())
 				rows[1].Recipient = AccountFromIndex(1)
-				phone, order := n.restoreFromPhrase(0), Order{Key: key, Outputs: rows, ContinuesLatestList: key != "week"}
+				phone, order := n.restoreFromPhrase(0), Order{Key: key, Outputs: rows}
+				if key != "week" {
+					order = phone.continueList(order)
+				}
 				if payment := phone.settle((*Client).Retry, order); payment.Rows[1].Status != StatusConfirmed {
 					n.t.Errorf("the corrected row is %+v, expected it to be paid", payment.Rows[1])
 				}

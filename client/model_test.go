@@ -325,7 +325,8 @@ func (m *accountModel) finishLatestList(t *rapid.T) {
 		m.byKey[key] = &modelDebt{key: key, isList: true, maxTotals: debt.maxTotals}
 		m.checkUnsharedAccounts(debt)
 	} else if refusal, _ := errors.AsType[*LatestListError](err); refusal != nil && !refusal.IsIncomplete {
-		order.ContinuesLatestList, debt.retryCount = true, len(m.ledger.entries)
+		order.Key, order.IsKeyNew, debt.retryCount = refusal.Key, false, len(m.ledger.entries)
+		m.byKey[order.Key] = debt
 		_, err = w.Retry(order)
 		m.ledger.require(err)
 	}

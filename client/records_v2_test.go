@@ -233,7 +233,8 @@ func TestWalletThatRelease4RestoredHasUnknownEntries(t *testing.T) {
 		// A further wallet reads both halves of that list.
 		n.Require(phone.Close())
 		order.Key = "random"
-		n.restoreFromPhrase(0).settle((*Client).Retry, order)
+		phone = n.restoreFromPhrase(0)
+		phone.settle((*Client).Retry, phone.continueList(order))
 		n.ExpectSpent(0, 11+1+5+1000)
 	})
 }

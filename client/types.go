@@ -118,8 +118,8 @@ type Order struct {
 	// IsList makes an order of one output a list, as several outputs do. Its key then pays each recipient once.
 	IsList bool
 	// IsRepeat and ContinuesLatestList answer a *LatestListError. The first says that the list is a new one. The second
-	// says that it is the latest list under another key, so that only the unpaid rows are paid. It is for a list of an
-	// earlier wallet, and returns an *OtherKeyError if this wallet has the list.
+	// says that it is the latest list under another key, so that only the unpaid rows are paid. It is for a list without
+	// LatestListError.Key, and otherwise returns an *OtherKeyError.
 	IsRepeat            bool
 	ContinuesLatestList bool
 }

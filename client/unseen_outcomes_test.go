@@ -19,7 +19,8 @@ func TestContinuedListLeavesADroppedRejectedRowRefused(t *testing.T) {
 		order := Order{Key: "again", Outputs: first, ContinuesLatestList: true}
 		phone.expectOtherKey((*Client).Pay, order, "week")
 		n.Require(phone.Close())
-		payment := n.restoreFromPhrase(0).settle((*Client).Pay, order)
+		phone = n.restoreFromPhrase(0)
+		payment := phone.settle((*Client).Pay, phone.continueList(order))
 		if count := n.countCredits()[ledger.Output{Recipient: 11, Amount: openingBalance}]; count != 0 {
 			n.t.Errorf("Pay has paid the rejected row %d times, expected 0: %+v", count, payment.Rows)
 		}
@@ -59,7 +60,8 @@ func TestRepeatedContinuationDoesNotPayForgottenRowsAfterConfirmNewKeys(t *testi
 		lost.settle((*Client).Retry, Order{Key: "week", Outputs: rows})
 		n.Require(lost.Close())
 
-		phone, order := n.restoreFromPhrase(0), Order{Key: "new key", Outputs: rows, ContinuesLatestList: true}
+		phone := n.restoreFromPhrase(0)
+		order := phone.continueList(Order{Key: "new key", Outputs: rows})
 		n.Require(phone.ConfirmNewKeys())
 		for range 2 {
 			_, _ = phone.enter((*Client).Pay, order)

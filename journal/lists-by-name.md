@@ -48,7 +48,8 @@ paid again, without a question: the ledger knew only A, and the wallet had shown
 | Pay under A, and say so | The command with B has succeeded, so a script repeats it, by when another list may be the latest |
 | **Refuse, and name A** | Chosen. The page goes on to the review of A |
 
-An earlier phone's list has no name that the wallet could show, so continuing it still gives it a second one. That remains a limit of the guide.
+An earlier phone's list had the same gap, since the wallet reads its ID and not its name. It now gets the name `earlier-list-` and that ID, which every wallet maps back. The confirmation
+of new IDs never covers such a name. `--continue` remains only for a list of an earlier format, which has no ID, and so takes that of its new name.
 
 ## What is no longer refused
 

@@ -62,7 +62,7 @@ format 5 is therefore void, and any proof from such a block that lacks it shows 
   which knows what it has forgotten, decides. The wallet refuses a single payment at once when it knows that outcome.
 - **W6. Latest list.** A list under a new name that pays an account of the latest list is refused until the user says that it is a new
   list, or that it continues that one. A wallet with unknown entries first takes over, and reads back until it has that list or has
-  passed 192 entries without one; it then asks in any case. A continued list takes the ID that was read, and `Since` = 0, so the ledger
+  passed 192 entries without one; it then asks in any case. A continued list takes the ID that was read, a name that spells it, and `Since` = 0, so the ledger
   decides about the rows that were not read. A list of an earlier format has no records, so it can be continued only if it was read to
   its start. A list without that answer is signed only after an accounted proof since the store was
   opened, so a stale copy stops first.

@@ -50,8 +50,8 @@ func (o *Order) AllowHeld() { o.order.PaysHeld = true }
 // AllowRepeat answers repeated_list: this is a new list, and pays every row.
 func (o *Order) AllowRepeat() { o.order.IsRepeat = true }
 
-// ContinueLatestList answers repeated_list: this is that list, and pays only its unpaid rows. It is for the list of an
-// earlier phone. A list that this wallet has gives other_list_name, and is finished under its own key with AllowRetry.
+// ContinueLatestList answers repeated_list: this is that list, and pays only its unpaid rows. It is for a list of 0.4.0 or
+// earlier. A list with a key gives other_list_name, and is finished under that key with AllowRetry.
 func (o *Order) ContinueLatestList() { o.order.ContinuesLatestList = true }
 
 // ParseAmount returns the minor units of an amount that a person typed, in any script.

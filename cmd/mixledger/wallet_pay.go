@@ -226,7 +226,7 @@ type walletPayListCommand struct {
 	Payout   string `placeholder:"NAME" help:"Name of an approved payout. The ledger then skips accounts that anyone has paid under it."`
 	Total    string `placeholder:"'AMOUNT CODE'" help:"The total that you intend to pay, such as '225.50 USD'. Required if the file has text outside its table."`
 	Repeat   bool   `xor:"latest" help:"This is a new list, although it pays accounts of the latest list."`
-	Continue bool   `xor:"latest" help:"This is the latest list of an earlier phone, whose name is unknown, so pay only its unpaid rows."`
+	Continue bool   `xor:"latest" help:"This is the latest list, which version 0.4.0 or earlier began and which has no name here, so pay only its unpaid rows."`
 	retryFlags
 	paymentFlags
 }

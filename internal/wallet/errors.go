@@ -142,6 +142,8 @@ func translateError(catalogue *locale.Catalogue, err error) (message string, fou
 		return catalogue.Format("error.repeats_unread_list"), true
 	case isLatest && latest.Key == "":
 		return catalogue.Format("error.repeats_read_list", latest.RowCount), true
+	case isLatest && latest.CreatedAt.IsZero():
+		return catalogue.Format("error.repeats_named_list", latest.RowCount, latest.Key), true
 	case isLatest:
 		return catalogue.Format("error.repeats_list", latest.RowCount, QuoteText(latest.Key), FormatTime(latest.CreatedAt)), true
 	case errors.Is(err, client.ErrReplaced):

@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -222,6 +223,19 @@ func TestListIsPaidOnceWhateverItsWalletForgets(t *testing.T) {
 	}
 }
 
+// getLatestListName returns the name that the refusal of order, which continues the latest list, shows.
+func (p *testPayer) getLatestListName(order Order) string {
+	p.t.Helper()
+	_, err := p.tryOrder(order)
+	requireKind(p.t, err, KindOtherListName)
+	other, _ := errors.AsType[*client.OtherKeyError](err)
+	order.ContinuesLatestList = false
+	if _, err = p.tryOrder(order); !strings.Contains(FormatError(err), other.Key) {
+		p.t.Errorf("the question is %q, expected the name %s in it", FormatError(err), other.Key)
+	}
+	return other.Key
+}
+
 func TestListUnderANewNameIsRefusedUntilItsCaseIsStated(t *testing.T) {
 	for name, forget := range map[string]func(*testPayer){
 		"same wallet": func(*testPayer) {}, "phrase": (*testPayer).restoreFromPhrase,
@@ -242,9 +256,8 @@ func TestListUnderANewNameIsRefusedUntilItsCaseIsStated(t *testing.T) {
 					underPayout.Payout = "week"
 					p.requireRefusal(underPayout, KindRepeatedList)
 					order.IsRepeat, order.ContinuesLatestList = isNewList, !isNewList
-					if name == "same wallet" && !isNewList {
-						p.requireRefusal(order, KindOtherListName)
-						order.Key = "week-1"
+					if !isNewList {
+						order.Key = p.getLatestListName(order)
 					}
 					for range 2 {
 						if summary := p.payOrder(order); !summary.IsSettled {
@@ -268,6 +281,7 @@ func TestContinuedListRetriesItsRejectedRowsButNoCancelledOne(t *testing.T) {
 		order := buildListOrder("renamed", 1, 2)
 		order.ContinuesLatestList = true
 		p.restoreFromPhrase()
+		order.Key = p.getLatestListName(order)
 		p.requireRefusal(order, KindCancelledRows)
 
 		order = buildListOrder("large", 3, 4)

@@ -12,7 +12,8 @@ import (
 // PrepareFirstAttempt completes an order that has Key, Rows from NewRows, and the caller's fields. isRepeat says that
 // the user knows a list to pay accounts of the latest one.
 func (b *Book) PrepareFirstAttempt(order *Order, isRepeat bool) {
-	order.IsKeyNew = order.IsKeyNew || b.AreKeysNew
+	order.HasOldID = parseListKey(order.Key) != nil
+	order.IsKeyNew = (order.IsKeyNew || b.AreKeysNew) && !order.HasOldID
 	order.ID, order.Since = DeriveOrderID(b.config.Key, order.Key), b.computeSince(order)
 	order.NeedsProof = order.IsList && !isRepeat && !b.hasNewProof
 }

@@ -4,7 +4,9 @@ import (
 	"crypto/ed25519"
 	"crypto/hmac"
 	"crypto/sha256"
+	"encoding/hex"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -158,9 +160,26 @@ func DeriveOrderID(accountKey ed25519.PrivateKey, key string) []byte {
 	if id := deriveSaleOrderID(key); id != nil {
 		return id
 	}
+	if id := parseListKey(key); id != nil {
+		return id
+	}
 	hash := hmac.New(sha256.New, accountKey.Seed())
 	hash.Write([]byte("mxl-order-id" + key))
 	return hash.Sum(nil)[:len(ledger.OrderID{})]
+}
+
+const listKeyPrefix = "earlier-list-"
+
+// FormatListKey returns a key for another wallet's list, from which DeriveOrderID gives id under every account key.
+func FormatListKey(id []byte) string { return listKeyPrefix + hex.EncodeToString(id) }
+
+// parseListKey returns the argument of FormatListKey, or nil if key is not its result.
+func parseListKey(key string) []byte {
+	id, err := hex.DecodeString(strings.TrimPrefix(key, listKeyPrefix))
+	if err != nil || len(id) != len(ledger.OrderID{}) || key != FormatListKey(id) {
+		return nil
+	}
+	return id
 }
 
 // NewRows returns one queued row for each output.

@@ -221,9 +221,13 @@ func (s *Server) confirmPayment(writer http.ResponseWriter, request *http.Reques
 	}
 	if other, ok := errors.AsType[*client.OtherKeyError](err); ok && order.IsList {
 		stored.Order.Key, stored.Order.IsRepeat, stored.Order.ContinuesLatestList = other.Key, false, false
-		stored.Order = s.allowListRetry(stored.Order)
-		s.redirectToDraft(writer, "review", stored, nil)
-		return
+		if stored.Order = s.allowListRetry(stored.Order); stored.Order.IsRetry {
+			s.redirectToDraft(writer, "review", stored, nil)
+			return
+		}
+		// The list is an earlier phone's, so another review would show the same rows.
+		order.Key, order.ContinuesLatestList = other.Key, false
+		_, err = s.session.PayReviewed(order, "")
 	}
 	if err != nil && slices.Contains(reviewErrorKinds, wallet.GetErrorKind(err)) {
 		stored.Order.IsRepeat, stored.Order.ContinuesLatestList = order.IsRepeat, order.ContinuesLatestList
