@@ -39,7 +39,7 @@ var mutations = []mutation{
 	}},
 	{"no sequence check", sim.ViolationLedger, []sourceEdit{
 		{"internal/ledger/state/class_account.go", "!s.accounts[item.account].Sequences.IsOpen(item.sequence)", "false"},
-		{"internal/ledger/state/selection.go", "item.sequence >= minSequence && (format == chain.Format1 || window.IsOpen(item.sequence))", "true"},
+		{"internal/ledger/state/selection.go", "item.sequence >= c.minSequence && window.IsOpen(item.sequence)", "true"},
 	}},
 	{"hand-offs too small to fill a block", sim.ViolationBacklog, []sourceEdit{
 		{"internal/consensus/mempool/mempool.go", "4*plan.BlockBytes/", "plan.BlockBytes/2/"},
