@@ -126,4 +126,5 @@ the default block size the whole run fits one block, so there was no middle to k
 - The pages are in English only.
 - A payout that the commands have run is not listed, and the console names no field workers as payers.
 - There is no second factor for signing in, and the log has no protection against whoever holds the records' passphrase.
-- No independent tool has validated the OpenAPI description. The test's client is driven by that description, and checks every response against it.
+
+[A later check](office-console-check.md) found further faults, and validated the OpenAPI description.

@@ -296,7 +296,7 @@ func (w *consoleWeek) reviewSecondWeek() {
 	w.runCommand("office restore week.backup --records restored")
 	w.server, _ = w.startUntilLine(serveCommand+"--records restored --listen "+strings.TrimPrefix(w.url, "http://"), "The console")
 	w.signIn("auditor")
-	w.waitForPage("payouts", "Complete", "Waits for approval")
+	w.waitForPage("payouts", "Complete", "2027-w03\tWithdrawn") // A restore withdraws an unsigned request.
 	w.openPage(w.url + "/log")
 	w.waitForPage("log", "opened household A-17", `searched for "amal"`, "signed Correction of 2027-w02", "restored a backup")
 }
