@@ -124,5 +124,5 @@ The random test of the wallet, a separate fault check and a second reading found
 | The user's confirmation raised `Since` of a continued list, and its forgotten rows were paid again | An ID that another wallet is known to have used is never new |
 | Each transaction reads its account's log, so 4,000 single payments under the ID of a long list took 9.3 s on a busy machine | A block holds at most 128 transactions with orders of one account, which W2 never exceeds |
 
-The cap leaves a thirtieth of that time for each hostile account whose transactions a faulty exit injects. An index of the log for each account
-and block would end the rest.
+That cap alone let 30 such accounts fill a slot. It now also falls with the size of the log, to 5 transactions at 420 kB, while a list of 10,000
+rows keeps about 30. A thousand prepared accounts can still slow a block, which is a known issue. An index of each log would end it.

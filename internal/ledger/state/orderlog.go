@@ -65,6 +65,16 @@ type orderLog struct {
 	horizon     orderHorizon // that of the last such entry
 }
 
+// getSize returns the bytes of both generations, wherever they are kept.
+func (l *orderLog) getSize() (size int) {
+	for _, generation := range l.generations {
+		if size += len(generation.pending); generation.stored != nil {
+			size += int(generation.stored.size)
+		}
+	}
+	return size
+}
+
 type orderPage struct {
 	logs   [orderPageSize]orderLog
 	digest chain.Hash

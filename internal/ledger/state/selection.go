@@ -112,9 +112,12 @@ func (s *State) keepExecutable(items []*candidate) []*candidate {
 	return kept
 }
 
-// maxOrderTransactions bounds an account's transactions with orders in one block, since each reads the account's log.
-// A wallet has no more open ones.
-const maxOrderTransactions = 2 * ledger.WindowSize
+// Each transaction with orders reads its account's log, so a block holds only as many as read maxLogReadSize bytes.
+const (
+	maxLogReadSize = 2 << 20
+	// minOrderTransactions fill a packet, and a wallet has no more open ones than maxOrderTransactions.
+	minOrderTransactions, maxOrderTransactions = 5, 2 * ledger.WindowSize
+)
 
 // blockCursor is the position after the account transactions of a block so far.
 type blockCursor struct {
@@ -135,7 +138,11 @@ func (c *blockCursor) admit(s *State, item *candidate) bool {
 	if format == chain.Format1 {
 		isNext = item.sequence == max(c.minSequence, window.End)
 	}
-	if item.account < c.account || !isNext || !item.transaction.IsInFormat(format) || item.hasOrders && c.orderCount == maxOrderTransactions {
+	if item.account < c.account || !isNext || !item.transaction.IsInFormat(format) {
+		return false
+	}
+	if item.hasOrders && c.orderCount >= minOrderTransactions &&
+		(c.orderCount == maxOrderTransactions || (c.orderCount+1)*s.orders.getLog(item.account).getSize() > maxLogReadSize) {
 		return false
 	}
 	if c.minSequence = item.sequence + 1; item.hasOrders {
