@@ -2,11 +2,11 @@
 
 ## Problem
 
-111 scripts had each reproduced a fault of an earlier release on real processes. Format 5 removed mechanisms and commands that some of them use, so a
+108 cases had each reproduced a fault of an earlier release on real processes. Format 5 removed mechanisms and commands that some of them use, so a
 script could fail for a renamed flag, or pass because a command no longer exists. A language model read the scripts, ported those that needed it, and ran
 all on 511cd48a, each in its own network namespace.
 
-**All 111 pass: 84 as they are, 18 with ported commands, and 6 against the rule that replaced their mechanism.** No limit, timeout or workload size was
+**All 108 pass: 84 as they are, 18 with ported commands, and 6 against the rule that replaced their mechanism.** No limit, timeout or workload size was
 changed. "Stated total" means that a wrapper added `--rows` and `--total` to each approval of a payout. W2 to W4 are rules of [one active wallet](one-active-wallet.md).
 
 ## Runs that did not pass
