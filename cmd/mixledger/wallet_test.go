@@ -283,5 +283,5 @@ func TestWalletPaysARepeatedAccountOnlyByChoice(t *testing.T) {
 	shell.writeFile("list.csv", fmt.Sprintf("account,amount\n%[1]s,5\n%[2]s,6\n%[1]s,7\n", ledger.FormatAccount(1), ledger.FormatAccount(2)))
 	shell.requireRefusal("pay-list list.csv --wait 0", "rows 2, 4", "--ignore repeated-accounts")
 	shell.requireRefusal("pay-list list.csv --wait 0 --ignore repeated-accounts --payout week", "a payout pays each account once")
-	shell.requireSuccess("pay-list list.csv --wait 0 --ignore repeated-accounts", "18.00 XTS")
+	shell.requireSuccess("pay-list list.csv --wait 0 --ignore repeated-accounts", "18.00 XTS to 2 accounts")
 }

@@ -72,7 +72,7 @@ func (s Snapshot) buildAlreadyPaidNotice(paidAt time.Time, detailKey string) Not
 type Summary struct {
 	client.Payment
 	Notice
-	Recipients string // one account number, or the row count
+	Recipients string // one account number, or the number of accounts
 	// Total is what moved if the outcome is proven, and otherwise what was asked for.
 	Total        string
 	Requested    string // what was asked for, if it is not Total
@@ -99,9 +99,11 @@ type rowTally struct {
 	total, paidTotal, newTotal, droppedTotal uint64
 	rowCount, paidCount, alreadyPaidCount    int
 	reasons                                  []client.Reason // distinct
+	recipients                               map[client.Account]bool
 }
 
 func tallyRows(rows []client.Row) (tally rowTally) {
+	tally.recipients = make(map[client.Account]bool, len(rows))
 	for _, row := range rows {
 		var paid uint64
 		if row.Status == client.StatusConfirmed && row.Reason != client.ReasonAlreadyPaidInPayout {
@@ -111,6 +113,7 @@ func tallyRows(rows []client.Row) (tally rowTally) {
 			tally.droppedTotal += paid
 			continue
 		}
+		tally.recipients[row.Recipient] = true
 		tally.rowCount, tally.total, tally.paidTotal = tally.rowCount+1, tally.total+row.Amount, tally.paidTotal+paid
 		switch {
 		case IsAlreadyPaid(row):
@@ -128,7 +131,7 @@ func tallyRows(rows []client.Row) (tally rowTally) {
 func (s Snapshot) Summarize(payment client.Payment) Summary {
 	tally := tallyRows(payment.Rows)
 	summary := Summary{
-		Payment: payment, Recipients: s.translate("accounts", tally.rowCount), PayoutName: s.GetPayoutName(payment),
+		Payment: payment, Recipients: s.translate("accounts", len(tally.recipients)), PayoutName: s.GetPayoutName(payment),
 		Total: s.FormatAmount(tally.total), EarlierCount: tally.alreadyPaidCount,
 		IsSettled: tally.paidCount+tally.alreadyPaidCount == tally.rowCount, IsAbandoned: slices.ContainsFunc(payment.Rows, IsAbandoned),
 		ShowsCode: payment.Code != "" && !payment.Status.IsFinal() && !isInProgress(payment) &&
@@ -137,7 +140,7 @@ func (s Snapshot) Summarize(payment client.Payment) Summary {
 	if tally.droppedTotal > 0 {
 		summary.DroppedTotal = s.FormatAmount(tally.droppedTotal)
 	}
-	if tally.rowCount == 1 {
+	if len(tally.recipients) == 1 {
 		summary.Recipients = slices.DeleteFunc(slices.Clone(payment.Rows), isDropped)[0].Recipient.String()
 	}
 	if !payment.Status.IsFinal() {

@@ -197,5 +197,5 @@ func TestRepeatedAccountIsPaidOnlyByChoiceAndNotUnderAPayout(t *testing.T) {
 	fields["ignore"], fields["payout"] = "repeated-accounts", "week"
 	page.submitForm("list", fields, nil, "a payout pays each account once")
 	fields["payout"] = ""
-	page.submitForm("list", fields, nil, "Do you want to pay this?", "3.00 XTS")
+	page.submitForm("list", fields, nil, "Do you want to pay this?", "3.00 XTS", "To account <b>"+ledger.FormatAccount(1))
 }

@@ -158,6 +158,8 @@ type reviewView struct {
 	PaidCount  int  // rows that Retry skips
 	UsesPayout bool // the money is the payout's, and not this account's
 	CanBeCode  bool
+	// AccountCount counts the distinct recipients of Rows.
+	AccountCount int
 	// These select the question that answers the draft's error.
 	RepeatsLatestList, MayBeForgotten bool
 }
@@ -186,7 +188,11 @@ func (s *Server) showReview(writer http.ResponseWriter, request *http.Request) {
 	view.CanBeCode = len(outputs) == 1 && !view.UsesPayout && !order.IsList && (!order.IsRetry || order.IsCarried)
 	view.RepeatsLatestList = errors.Is(stored.Err, client.ErrRepeatsLatestList)
 	view.MayBeForgotten = wallet.GetErrorKind(stored.Err) == wallet.KindForgottenKey || view.Retry != nil && view.Retry.IsForgotten
-	view.Total = ledger.SumOutputs(outputs)
+	recipients := make(map[uint32]bool, len(outputs))
+	for _, output := range outputs {
+		recipients[output.Recipient] = true
+	}
+	view.Total, view.AccountCount = ledger.SumOutputs(outputs), len(recipients)
 	s.renderPage(writer, request, "review", view)
 }
 
