@@ -83,7 +83,7 @@ decision about all its rows, and the load seldom reached a forgotten list. Commi
 | A wallet and its file copy can both stop. Eight accounts with a copy ended without an active wallet | Limit, now in client.md |
 | An executed code gets no outcome once its payer has a new key and a longer history | The known issue of 0.4.0 |
 
-**Not settled.** In five runs a seller still had 1 to 12 executed codes open when the drain of 30 to 100 s ended. In the two runs that were
+**Not settled.** In six runs, sellers still had 1 to 12 executed codes open when the drain of 30 to 110 s ended. In the three runs that were
 examined, the other codes were still finishing, and the open ones had a replaced key or had missed their first answer. A simulated seller needed 51 slots for a code that
 300 entries followed, with or without six unanswerable codes beside it. So this looks slow and not stalled, but no run waited for the end.
 
