@@ -47,6 +47,8 @@ cover skips the guard. Each released reply is then the answer in half of the cas
 | Accounts named by one and eight exits; by one without the guard | at most 4% and 25%; at least 80% | 2.6% and 20.4%; 93.6% |
 | Querying or idle, `scenarios/queries.toml`, 27,082 samples | AUC 0.48 to 0.52 | 0.502 ± 0.004 |
 
-The payment p99 of `scenarios/small.toml` was to stay within 0.1 s, and that is **not established**. The machine was overloaded, and lost about half of its CPU time to its host. Three runs without
-the guard gave 13.5, 28.9 and 22.1 s, and three with it 23.9, 33.1 and 14.4 s. All confirmed every payment. In simulated time, with 200 phones, layers of 8 and 3,000 payments, the p99 was
-14.44 to 14.45 s in three runs of each commit. That shows that no payment waits longer, and says nothing of CPU time. Without a query, the guard adds no public-key work.
+The payment p99 of `scenarios/small.toml` was to stay within 0.1 s, and it does. In [three alternating runs each](costs-of-format-5.md) on an idle machine, it was 13.14 to 13.15 s for 0.4.0 and 13.12 to 13.14 s for
+3a46d4f3, which has the guard. Those runs compare all changes since 0.4.0, and not the guard alone. For the guard alone, in simulated time with 200 phones, layers of 8 and 3,000 payments, the p99 was
+14.44 to 14.45 s in three runs of each commit. Without a query, the guard adds no public-key work.
+
+A first comparison was inconclusive, because its machine was overloaded and lost about half of its CPU time to its host: 13.5, 28.9 and 22.1 s without the guard, and 23.9, 33.1 and 14.4 s with it.
