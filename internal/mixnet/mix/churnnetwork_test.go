@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/chain/chaintest"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
@@ -145,7 +146,7 @@ func (n *churnNetwork) findProcess(roster *chain.Roster, id chain.ValidatorID) *
 
 // runAt calls action under the mutex.
 func (n *churnNetwork) runAt(at time.Time, action func()) {
-	time.AfterFunc(time.Until(at), func() {
+	time.AfterFunc(gridtimer.ClampDelay(time.Until(at)), func() {
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
 		if !n.isStopped {
