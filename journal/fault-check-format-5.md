@@ -108,4 +108,25 @@ The failures came at a load average of 200 to 420, and broke only rules about ti
 | `every-action`, poisson | 15 missed deadlines | 4 missed deadlines |
 
 The late payments that were examined belong to phones whose host was crashing or starting. This shows no regression, but it is no pass either:
-the five failed runs have yet to be repeated on an idle machine.
+the five failed runs were repeated as follows.
+
+## At c33646c7
+
+All 18 runs of `test/faults` ran at once on 16 cores, at a load average above 100. Seven passed. None had a fork, a duplicate or a false outcome.
+
+| runs | broken rule |
+|---|---|
+| `layer-loss`, both; `halts`, slotted; `total-outage`, poisson | `send_rate` |
+| `every-action` and `phones`, poisson; `degrade-links`, slotted | `missed_deadline` |
+| `degrade-hosts`, both | `underfull_block`, and under poisson `missed_deadline` |
+| `slow-links-large-blocks`, both | Payments without an outcome |
+
+Three scenarios then ran under both schedules beside 0.4.0, each build on eight cores of a machine that other tests still used.
+
+| run | 0.4.0 | c33646c7 |
+|---|---|---|
+| `halts`, both; `total-outage`, slotted; `layer-loss`, poisson | Passed | Passed |
+| `layer-loss`, slotted | `send_rate` | Passed |
+| `total-outage`, poisson | `send_rate` | `send_rate` |
+
+Phone workers were 0.4 to 5.3 s late in every failed run, so the machine may be the cause. That is not established: no run had an idle machine.
