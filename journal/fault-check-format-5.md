@@ -129,4 +129,5 @@ Three scenarios then ran under both schedules beside 0.4.0, each build on eight 
 | `layer-loss`, slotted | `send_rate` | Passed |
 | `total-outage`, poisson | `send_rate` | `send_rate` |
 
-Phone workers were 0.4 to 5.3 s late in every failed run, so the machine may be the cause. That is not established: no run had an idle machine.
+Phone workers were 0.4 to 5.3 s late in every failed run, so the machine may be the cause. That is established only for `slow-links-large-blocks`: on 16 cores of its own, one slotted run
+gave all 1,443,454 payments an outcome, with a p99 of 16.0 s against 18.5 s for 0.4.0 beside it. Only the benchmark's own checker read those two records.
