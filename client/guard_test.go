@@ -127,9 +127,8 @@ func TestChecksAcrossARestartAndARestoreReachOneExit(t *testing.T) {
 	})
 }
 
-func TestEachAccountHasItsOwnGuardOnEveryPath(t *testing.T) {
-	adjust := func(parameters *chain.Parameters) { parameters.RedundantPaths = 1 }
-	runGuardNetwork(t, adjust, func(n *guardNetwork) {
+func TestEachAccountHasItsOwnGuard(t *testing.T) {
+	runGuardNetwork(t, nil, func(n *guardNetwork) {
 		phones, guards := n.startPhones(func(index int) uint32 { return uint32(index % accountCount) }), exitSet{}
 		n.checkBalances(10, phones...)
 		for account := range uint32(min(len(phones), accountCount)) {

@@ -60,10 +60,10 @@ func TestPaymentsAreConfirmedOnEveryLinkUnderBothSchedules(t *testing.T) {
 	}
 }
 
-func TestRedundantPathsPayOnceAndEitherReplyConfirms(t *testing.T) {
+func TestNetworkWithRetiredParametersPaysOnOnePath(t *testing.T) {
 	adjust := func(parameters *chain.Parameters) {
 		useShortDelays(parameters)
-		parameters.RedundantPaths = 1
+		parameters.RetiredPaths, parameters.RetiredMixes = 1, true
 	}
 	runNetwork(t, 1, adjust, func(n *testNetwork) {
 		const paymentCount = 12
@@ -75,8 +75,8 @@ func TestRedundantPathsPayOnceAndEitherReplyConfirms(t *testing.T) {
 		}
 		n.ExpectSpent(0, paymentCount)
 		// One of the packets may have a probe beside it.
-		if frameCount := n.Validators[0].Mixer.GetStatistics().PayloadFrames; frameCount/2 != paymentCount || phone.GetHealth().Usage.Drops != 0 {
-			n.t.Errorf("entry received %d payload frames, expected %d; usage is %+v", frameCount, 2*paymentCount, phone.GetHealth().Usage)
+		if frameCount := n.Validators[0].Mixer.GetStatistics().PayloadFrames; frameCount > paymentCount+1 || phone.GetHealth().Usage.Drops != 0 {
+			n.t.Errorf("entry received %d payload frames, expected %d; usage is %+v", frameCount, paymentCount, phone.GetHealth().Usage)
 		}
 	})
 }

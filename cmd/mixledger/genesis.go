@@ -44,6 +44,9 @@ func (c *genesisAssembleCommand) Run() error {
 		if err := operator.ReadJSONInto(c.Parameters, &genesis.Parameters); err != nil {
 			return err
 		}
+		if err := genesis.Parameters.CheckRetired(new(chain.Parameters)); err != nil {
+			return err
+		}
 	}
 	if err := operator.AssembleGenesis(genesis, c.Out); err != nil {
 		return err

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"time"
 )
@@ -34,15 +35,9 @@ type Parameters struct {
 	// waits half as long again.
 	ReplyDrain time.Duration `json:"reply_drain_ns"`
 
-	// RedundantPaths is the number of extra onions, on independent paths, that carry each payload packet's
-	// contents. It shortens the wait after mixes die. It is 0 by default because one extra path takes a phone
-	// past its data budget. Raise it where data is cheap and mixes fail often (journal/redundant-paths.md).
-	RedundantPaths int `json:"redundant_paths,omitempty"`
-	// AlternativeMixes lets two more mixes open each layer of a slotted payload packet, so that a failed or dropping mix
-	// costs no slot. It is off by default because a tenth of the mixes then find an account's entry three times sooner,
-	// and an entry with their keys can censor its phones. Turn it on only if all validators are trusted with that
-	// (journal/bug-censoring-entry.md).
-	AlternativeMixes bool `json:"alternative_mixes,omitempty"`
+	// RetiredPaths and RetiredMixes have no effect. The hashes of stored rosters cover them (journal/one-path.md).
+	RetiredPaths int  `json:"redundant_paths,omitempty"`
+	RetiredMixes bool `json:"alternative_mixes,omitempty"`
 
 	PhoneLoopInterval time.Duration `json:"phone_loop_interval_ns"` // mean
 	PhoneDropInterval time.Duration `json:"phone_drop_interval_ns"` // mean; 0 means no drop stream
@@ -98,6 +93,14 @@ func (p *Parameters) listDurations() []durationParameter {
 // Validate returns an error that names the first invalid parameter.
 func (p *Parameters) Validate() error { return p.validateInFormat(CurrentFormat) }
 
+// CheckRetired returns an error if p sets a parameter without effect that previous, which it replaces, does not set.
+func (p *Parameters) CheckRetired(previous *Parameters) error {
+	if p.RetiredPaths != 0 && p.RetiredPaths != previous.RetiredPaths || p.RetiredMixes && !previous.RetiredMixes {
+		return errors.New("parameters: redundant_paths and alternative_mixes no longer exist; remove them")
+	}
+	return nil
+}
+
 // validateInFormat accepts what the blocks of format may hold. Before format 4 most values had no upper bound.
 func (p *Parameters) validateInFormat(format Format) error {
 	for _, duration := range p.listDurations() {
@@ -119,8 +122,8 @@ func (p *Parameters) validateInFormat(format Format) error {
 		},
 		{p.PhoneLoopInterval > 0 && p.NodeLoopInterval > 0, "phone_loop_interval_ns and node_loop_interval_ns must be positive"},
 		{p.PhoneDropInterval >= 0, "phone_drop_interval_ns must not be negative"},
-		{p.RedundantPaths >= 0 && p.RedundantPaths <= 2, "redundant_paths must be 0, 1 or 2"},
-		{!p.AlternativeMixes || format >= Format4, "alternative_mixes needs ledger format 4"},
+		{p.RetiredPaths >= 0 && p.RetiredPaths <= 2, "redundant_paths must be 0, 1 or 2"},
+		{!p.RetiredMixes || format >= Format4, "alternative_mixes needs ledger format 4"},
 		{p.UnconfirmedAfter > 0, "unconfirmed_after_ns must be positive"},
 		{p.CollectorCount >= 0, "collector_count must not be negative"},
 		{p.MaxBlockBytes >= 1<<16 && p.MaxBlockBytes <= 1<<28, "max_block_bytes must be from 64 KiB to 256 MiB"},

@@ -78,7 +78,6 @@ func (n *Node) stepReplica() error {
 		n.replica.SetDistant(verdict.Distant)
 		n.replica.SetDegraded(n.getSteadyTime(), verdict.Degraded)
 	}
-	n.replica.SetMixState(n.getSteadyTime(), replica.MixState(n.mixer.GetHandoffState()))
 	for _, message := range n.inbox.takeAll() {
 		err := n.replica.HandleLinkMessage(n.getSteadyTime(), message.from, message.linkKey, message.data)
 		if err != nil {

@@ -72,7 +72,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	emit("loop_failure_ratio", "Share of the last six slots' loops and probes that failed without a suspect on their path.", status.Mix.Loops.FailureRatio, nil)
 	emit("degraded_members", "Members that answer and deliver badly.", float64(len(status.listSuspects())), nil)
 	emit("bypassed_mixes", "Mixes of the next layer that lose this validator's probes.",
-		float64(len(status.Mix.BypassedMixes)), nil)
+		float64(len(status.Mix.Droppers)), nil)
 	for outcome, count := range map[string]uint64{"sent": status.Mix.Loops.Sent, "late": status.Mix.Loops.Late, "lost": status.Mix.Loops.Lost} {
 		emit("loops_total", "Own loop packets.", float64(count), prometheus.Labels{"outcome": outcome})
 	}

@@ -28,8 +28,8 @@ func (n *Node) createMixer() *mix.Mixer {
 		ListPhones:        n.transport.listPhones, Answer: n.answerFromCommitted, IsFetching: n.pages.isFetching,
 		CountDelayedFrames: func() uint64 { return n.transport.phones.GetStatistics().DelayedFrames },
 		ReadTransition:     n.ReadTransition, Links: watchedLinks{n.transport.mesh},
-		OnHandoffChange: n.inbox.wake, OnSelfTestChange: n.signalVerdictChange,
-		UsedSlots: n.loadUsedSlots(), OnUsedSlotsChange: n.usedSlots.changed.notify,
+		OnSelfTestChange: n.signalVerdictChange,
+		UsedSlots:        n.loadUsedSlots(), OnUsedSlotsChange: n.usedSlots.changed.notify,
 	})
 }
 

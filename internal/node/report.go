@@ -120,10 +120,10 @@ func (s *Status) describeEquivocations() string {
 // listNetworkRows returns what only a member knows.
 func (s *Status) listNetworkRows() []ReportRow {
 	unreachable, abstaining, suspects := s.listNames(MemberUnreachable), s.listNames(MemberAbstaining), s.listSuspects()
-	var bypassed []string
+	var droppers []string
 	for _, member := range s.Members {
-		if slices.Contains(s.Mix.BypassedMixes, member.ID) {
-			bypassed = append(bypassed, member.Name)
+		if slices.Contains(s.Mix.Droppers, member.ID) {
+			droppers = append(droppers, member.Name)
 		}
 	}
 	rows := []ReportRow{
@@ -133,7 +133,7 @@ func (s *Status) listNetworkRows() []ReportRow {
 		{"Unreachable", formatNames(unreachable), len(unreachable) > 0},
 		{"Abstaining", formatNames(abstaining), len(abstaining) > 0},
 		{"Degraded", formatNames(suspects), len(suspects) > 0},
-		{"Droppers", formatNames(bypassed), len(bypassed) > 0},
+		{"Droppers", formatNames(droppers), len(droppers) > 0},
 	}
 	rows = append(rows, s.listRouterRows()...)
 	for index, layer := range s.Layers {

@@ -22,17 +22,11 @@ func listInstants(worst ...time.Duration) (instants []time.Duration) {
 	return instants
 }
 
-func getMixParameters(hasAlternatives bool) chain.Parameters {
-	parameters := chain.GetDefaultParameters("")
-	parameters.AlternativeMixes = hasAlternatives
-	return parameters
-}
-
 // measureLayerLoss fails a quarter of layer at offset from a boundary, in the second of four slots of payments.
 func measureLayerLoss(
-	t *testing.T, hasAlternatives bool, layer int, offset time.Duration, fail func(*Network, int),
+	t *testing.T, layer int, offset time.Duration, fail func(*Network, int),
 ) (result measurement) {
-	RunWithParameters(t, *validatorCount, getMixParameters(hasAlternatives), func(_ *testing.T, n *Network) {
+	Run(t, *validatorCount, func(_ *testing.T, n *Network) {
 		phones := n.openPhones(AccountCount)
 		failAt := n.Genesis.GetSlotStart(n.Genesis.GetSlot(time.Now()) + 2).Add(offset)
 		time.AfterFunc(time.Until(failAt), func() {
@@ -45,7 +39,7 @@ func measureLayerLoss(
 	return result
 }
 
-func TestQuarterOfALayerFailsWithoutALostSlot(t *testing.T) {
+func TestQuarterOfALayerFailsWithAtMostOneLostSlot(t *testing.T) {
 	const millisecond = time.Millisecond
 	isolate := func(n *Network, index int) { n.SetIsolated(index, true) }
 	partition := func(n *Network, index int) { n.SetPartitioned(index, true) }
@@ -56,37 +50,23 @@ func TestQuarterOfALayerFailsWithoutALostSlot(t *testing.T) {
 		instants []time.Duration
 	}{
 		{"middles", chain.LayerMiddle, isolate, listInstants(100*millisecond, 1100*millisecond)},
-		{"exits", chain.LayerExit, isolate, listInstants(1100 * millisecond)},
+		{"exits", chain.LayerExit, isolate, listInstants(100*millisecond, 1100*millisecond)},
 		{"entries", chain.LayerEntry, isolate, listInstants(1000*millisecond, 9000*millisecond)},
 		{"partitioned entries", chain.LayerEntry, partition, listInstants(5000*millisecond, 9000*millisecond)},
 	} {
 		for _, offset := range test.instants {
 			t.Run(fmt.Sprint(test.name, " at ", offset), func(t *testing.T) {
-				result := measureLayerLoss(t, test.layer != chain.LayerEntry, test.layer, offset, test.fail)
+				result := measureLayerLoss(t, test.layer, offset, test.fail)
 				t.Log(result)
 				// An entry that fails between its phones' packets and their frames takes the replies with it.
 				// A later failure costs the next slot, unless the entry reports its isolation before the next packets.
 				isReported := test.name == "partitioned entries" && offset >= 2*time.Second && offset <= 7*time.Second
-				isRecoverable := test.layer != chain.LayerEntry || isReported
 				if result.p99 > 24*time.Second ||
-					isRecoverable && (result.lostSlotShare > 0.01 || result.p99 > 17*time.Second) {
-					t.Error("expected a p99 of at most 24 s, and where recoverable 17 s and no lost slot")
+					isReported && (result.lostSlotShare > 0.01 || result.p99 > 17*time.Second) {
+					t.Error("expected a p99 of at most 24 s, and after a reported isolation 17 s and no lost slot")
 				}
 				if test.layer == chain.LayerEntry && result.maxOffset > 12*time.Second {
 					t.Errorf("maxOffset is %v, expected at most one lost slot and 2s", result.maxOffset)
-				}
-			})
-		}
-	}
-}
-
-func TestQuarterOfALayerWithoutAlternativesCostsOneSlot(t *testing.T) {
-	for _, layer := range []int{chain.LayerMiddle, chain.LayerExit} {
-		for _, offset := range listInstants(100 * time.Millisecond) {
-			t.Run(fmt.Sprint("layer ", layer, " at ", offset), func(t *testing.T) {
-				result := measureLayerLoss(t, false, layer, offset, func(n *Network, index int) { n.SetIsolated(index, true) })
-				if t.Log(result); result.p99 > 24*time.Second {
-					t.Error("expected a p99 of at most 24 s")
 				}
 			})
 		}

@@ -124,7 +124,7 @@ func (p *faultyPhone) buildFrame(
 
 // buildRandomFrame returns a payload frame whose packet is random bytes.
 func (p *faultyPhone) buildRandomFrame(slot uint64) []byte {
-	packet := make([]byte, message.ParcelSize)
+	packet := make([]byte, message.OuterPacketSize)
 	_, _ = rand.Read(packet)
 	return message.Uplink{
 		Kind:        message.UplinkPayload,

@@ -43,9 +43,8 @@ func TestKnownIssueDroppingMixStaysInUse(t *testing.T) {
 		setActive(true)
 		n.sleepUntilSlot(12)
 		row := node.ReportRow{Label: "Droppers", Value: n.Genesis.Members[middleIndex].Name, Warning: true}
-		if status := n.GetStatus(0); !slices.Contains(status.ListReportRows(), row) || status.Mix.BypassedPackets > 0 {
-			t.Errorf("entry 0 reports %v and %d bypassed packets, expected the row %v and none",
-				status.ListReportRows(), status.Mix.BypassedPackets, row)
+		if status := n.GetStatus(0); !slices.Contains(status.ListReportRows(), row) {
+			t.Errorf("entry 0 reports %v, expected the row %v", status.ListReportRows(), row)
 		}
 		var violation error
 		if result := n.measurePayments(phones, 4); result.lostSlotShare > 0 {

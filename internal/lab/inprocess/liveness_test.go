@@ -115,7 +115,7 @@ func TestTenthOfTheValidatorsSickIsExcludedInThreeSlotsAndReturns(t *testing.T) 
 }
 
 // The faulty mixes lose the datagrams that are large enough for an onion or a reply, on the links to one layer.
-func TestTenthOfTheMixesDroppingPayloadCostsNoPaymentAfterTenSlots(t *testing.T) {
+func TestTenthOfTheMixesDroppingPayloadIsReportedAfterTenSlots(t *testing.T) {
 	const minOnionSize = 450
 	for _, dropsReplies := range []bool{false, true} {
 		if dropsReplies && !*runsAllFaults {
@@ -123,7 +123,7 @@ func TestTenthOfTheMixesDroppingPayloadCostsNoPaymentAfterTenSlots(t *testing.T)
 		}
 		t.Run(map[bool]string{false: "packets", true: "replies"}[dropsReplies], func(t *testing.T) {
 			t.Parallel()
-			RunWithParameters(t, 30, getMixParameters(true), func(t *testing.T, n *Network) {
+			Run(t, 30, func(t *testing.T, n *Network) {
 				createFault := func(layer int, dropsInbound bool) linkFault {
 					return func(isInbound bool, datagram udp.Datagram) (time.Duration, bool) {
 						return 0, isInbound == dropsInbound && len(datagram.Data) >= minOnionSize &&
@@ -138,13 +138,16 @@ func TestTenthOfTheMixesDroppingPayloadCostsNoPaymentAfterTenSlots(t *testing.T)
 				phones := n.openPhones(AccountCount)
 				setActive(true)
 				n.sleepUntilSlot(8) // The measurement starts a slot later, and its first packets belong to the tenth.
-				requireUnaffected(t, n.measurePayments(phones, 4))
+				// One middle and one exit of ten lose 19% of the packets.
+				if result := n.measurePayments(phones, 4); result.lostSlotShare > 0.35 {
+					t.Errorf("the result is %v, expected a lostSlotShare of at most 0.35", result)
+				}
 				if excluded := n.listExcluded(); excluded != nil {
 					t.Errorf("validators %v are excluded, expected none", excluded)
 				}
-				bypassedRow := node.ReportRow{Label: "Droppers", Value: n.Genesis.Members[middleIndex].Name, Warning: true}
-				if status := n.GetStatus(0); !slices.Contains(status.ListReportRows(), bypassedRow) {
-					t.Errorf("entry 0 reports %v, expected the row %v", status.ListReportRows(), bypassedRow)
+				droppersRow := node.ReportRow{Label: "Droppers", Value: n.Genesis.Members[middleIndex].Name, Warning: true}
+				if status := n.GetStatus(0); !slices.Contains(status.ListReportRows(), droppersRow) {
+					t.Errorf("entry 0 reports %v, expected the row %v", status.ListReportRows(), droppersRow)
 				}
 				if problem := n.GetStatus(entryIndex).Problem; !strings.Contains(problem, "loses mix packets") {
 					t.Errorf("the dropping entry reports the problem %q, expected its loss of packets", problem)

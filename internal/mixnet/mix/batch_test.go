@@ -104,7 +104,7 @@ func TestMissingReplyIsInvisibleToTheEntry(t *testing.T) {
 
 func TestFaultyExitCannotReplaceAnotherPathsReply(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network := startNetwork(t, 6, chain.ScheduleSlotted, func(parameters *chain.Parameters) { parameters.RedundantPaths = 1 })
+		network := startNetwork(t, 6, chain.ScheduleSlotted, nil)
 		phone := network.connectPhone(entryID)
 		network.advanceTo(19 * time.Second)
 		keys := phone.sendPayload(2, requestBody)

@@ -35,12 +35,12 @@ const (
 
 // A seed fixes the rosters, the faults and the phones' routes, but not the order of simultaneous events.
 func TestRandomRosterChangesAndRestarts(t *testing.T) {
-	for index := range 2 * *churnSeedCount {
-		seed, hasAlternatives := *churnFirstSeed+index/2, index%2 == 1
-		t.Run(fmt.Sprint(seed, " alternatives ", hasAlternatives), func(t *testing.T) {
+	for index := range *churnSeedCount {
+		seed := *churnFirstSeed + index
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				network := startChurnNetwork(t, seed, hasAlternatives)
+				network := startChurnNetwork(t, seed)
 				for slot := uint64(1); slot <= lastPacketSlot+1; slot++ {
 					network.runSlot(slot)
 				}
@@ -205,8 +205,7 @@ func (n *churnNetwork) sendPacket(phone *churnPhone, view *chain.View, slot uint
 		request: binary.BigEndian.AppendUint32([]byte{1}, uint32(len(n.packets))), keys: envelope.GetReplyKeys(),
 	}
 	packet.isRequired = drawn.Slot >= lastChurnSlot+recoverySlots && !phone.entry.isFaulty &&
-		n.isHonestHop(phone.entry, packet.middle, slot) &&
-		n.isHonestHop(n.findProcess(view.Roster, packet.middle), packet.exit, slot)
+		n.isHonestHop(packet.middle) && n.isHonestHop(packet.exit)
 	n.packets = append(n.packets, packet)
 	phone.entry.mixer.HandleFrame(phone, message.Uplink{
 		Kind: message.UplinkPayload, Tag: uint8(slot), Slot: drawn.Slot, Instruction: drawn.GetEntryInstruction(),
@@ -214,16 +213,9 @@ func (n *churnNetwork) sendPacket(phone *churnPhone, view *chain.View, slot uint
 	}.Encode())
 }
 
-// isHonestHop reports whether sender's packets for hop reach an honest mix that has its key, whether or not it
-// bypasses hop.
-func (n *churnNetwork) isHonestHop(sender *churnProcess, hop chain.ValidatorID, slot uint64) bool {
-	roster, recipients := n.directory.Roster, []chain.ValidatorID{hop}
-	if slices.Contains(sender.mixer.GetStatistics().BypassedMixes, hop) {
-		recipients = append(recipients, route.ListAlternatives(roster, hop, slot)...)
-	}
-	return !slices.ContainsFunc(recipients, func(id chain.ValidatorID) bool {
-		return n.findProcess(roster, id).isFaulty || !n.directory.Live.Has(id)
-	})
+// isHonestHop reports whether hop is an honest mix that has its key.
+func (n *churnNetwork) isHonestHop(hop chain.ValidatorID) bool {
+	return !n.findProcess(n.directory.Roster, hop).isFaulty && n.directory.Live.Has(hop)
 }
 
 // drawChange removes, adds and updates members. Additions reuse vacant IDs, and the roster moves members between layers.
@@ -326,11 +318,6 @@ func (n *churnNetwork) checkRecovery() {
 		}
 	}
 	n.t.Logf("%d of %d packets required an answer", requiredCount, len(n.packets))
-	for _, process := range n.processes {
-		if process.mixer.GetHandoffState().IsHeld {
-			n.t.Errorf("%s holds its hand-off at the end of a slot", process.member.Name)
-		}
-	}
 }
 
 func repeatRequests(requests [][]byte) (answers [][]byte) {

@@ -60,21 +60,20 @@ type churnProcess struct {
 	takenRequests map[string]bool
 }
 
-// churnOrigin names a packet by its circuit ID, or a resend by its ID.
+// churnOrigin names a packet by its circuit ID.
 type churnOrigin struct {
 	from     *churnProcess
 	slot, id uint32
-	isResend bool
 }
 
-func startChurnNetwork(t *testing.T, seed uint64, hasAlternatives bool) *churnNetwork {
+func startChurnNetwork(t *testing.T, seed uint64) *churnNetwork {
 	n := &churnNetwork{t: t, plan: rand.New(rand.NewPCG(seed, 0)), noise: rand.New(rand.NewPCG(seed, 1))}
 	n.routes = newSeededSource(n.plan)
 	parameters := chain.GetDefaultParameters(chain.ScheduleSlotted)
 	if seed%8 == 7 {
 		parameters = chain.GetDefaultParameters(chain.SchedulePoisson)
 	}
-	parameters.MixKeyEpochBlocks, parameters.NodeLoopInterval, parameters.AlternativeMixes = 4, slotLength, hasAlternatives
+	parameters.MixKeyEpochBlocks, parameters.NodeLoopInterval = 4, slotLength
 	n.genesis = &chain.Genesis{Format: chain.GenesisFormat, Time: time.Now().UTC(), Parameters: parameters}
 	faultyCount := n.plan.IntN(4)
 	n.minSize = max(chain.LayerCount, 3*faultyCount+1)
@@ -227,7 +226,6 @@ func (n *churnNetwork) sendMessage(sender *churnProcess, departure time.Time, to
 		forged := [...]interface{ Encode() []byte }{
 			message.Replies{Label: onion.Label{Slot: slot, IsBatched: true}, MessageCount: uint8(n.noise.IntN(3))},
 			message.ReleaseRequest{Slot: slot},
-			message.Resend{Slot: slot, Failed: chain.ValidatorID(n.noise.IntN(memberCount + 1)), IsFinal: true},
 		}
 		n.deliverAt(sender, departure.Add(delay), other, forged[n.noise.IntN(len(forged))].Encode())
 		switch n.noise.IntN(10) {
@@ -267,22 +265,13 @@ func (p *churnProcess) recordMessage(from *churnProcess, data []byte) {
 	}
 	switch content := decoded.(type) {
 	case message.Packet:
-		origin := churnOrigin{from, content.Label.Slot, onion.GetCircuitID(content.Data), false}
+		origin := churnOrigin{from, content.Label.Slot, onion.GetCircuitID(content.Data)}
 		p.origins[origin] = len(content.Data) == message.OuterPacketSize
 	case message.Probe:
-		p.origins[churnOrigin{from, content.Slot, onion.GetCircuitID(content.Packet), false}] = false
-	case message.Resend:
-		if len(content.Items) > 0 {
-			isOuter := len(content.Items[0].Packet) == message.OuterPacketSize
-			p.origins[churnOrigin{from, content.Slot, content.ID, true}] = isOuter
-		}
+		p.origins[churnOrigin{from, content.Slot, onion.GetCircuitID(content.Packet)}] = false
 	case message.Replies:
 		for _, item := range content.Items {
 			p.replySenders[string(item.Data)] = from
-		}
-	case message.ResendReplies:
-		for _, reply := range content.Items {
-			p.replySenders[string(reply)] = from
 		}
 	}
 }
@@ -323,17 +312,9 @@ func (n *churnNetwork) checkMessage(sender *churnProcess, to chain.ValidatorID, 
 		if content.Label.IsBatched {
 			checkLayer(content.Data)
 		}
-	case message.Resend:
-		for _, item := range content.Items {
-			checkLayer(item.Packet)
-		}
 	case message.Replies:
 		for _, item := range content.Items {
-			checkReply(churnOrigin{recipient, content.Label.Slot, item.CircuitID, false}, item.Data)
-		}
-	case message.ResendReplies:
-		for _, reply := range content.Items {
-			checkReply(churnOrigin{recipient, content.Slot, content.ID, true}, reply)
+			checkReply(churnOrigin{recipient, content.Label.Slot, item.CircuitID}, item.Data)
 		}
 	}
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // A dropping middle tells only one entry that it is not ready. It stays live, so phones still route through it.
-func TestDropperCannotAvoidItsBypassByClaimingAFault(t *testing.T) {
+func TestDropperCannotAvoidItsReportByClaimingAFault(t *testing.T) {
 	for name, claimsFault := range map[string]func(slot int) bool{
 		"control":          func(int) bool { return false },
 		"always":           func(int) bool { return true },
@@ -19,7 +19,7 @@ func TestDropperCannotAvoidItsBypassByClaimingAFault(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				network := startProbingNetwork(t, 30, enableAlternatives)
+				network := startProbingNetwork(t, 30)
 				network.blockMessages(func(sent sentMessage) bool { return isBatchedPacket(sent) && sent.to == middleID })
 				for slot := range 9 {
 					var suspects chain.Bitmap
@@ -29,23 +29,20 @@ func TestDropperCannotAvoidItsBypassByClaimingAFault(t *testing.T) {
 					network.getMixer(entryID).SetSuspects(suspects)
 					network.runSlots(1)
 				}
-				phone := network.connectPhone(entryID)
-				keys := phone.sendPayload(12, requestBody)
-				network.runSlots(1)
-				if !hasAnswer(phone.takeFrames(), keys) {
-					t.Fatal("a request for the dropper is lost in the tenth slot")
+				if droppers := network.getMixer(entryID).GetStatistics().Droppers; chaintest.NewBitmap(droppers...) != chaintest.NewBitmap(middleID) {
+					t.Fatalf("the entry reports the droppers %v in the tenth slot, expected %d", droppers, middleID)
 				}
 			})
 		})
 	}
 }
 
-// The bundles of a mix on a slow link are later than the wait for a bypassed one, but within a straggler's allowance.
+// The bundles of a mix on a slow link are within a straggler's allowance.
 func TestRecoveredMixOnASlowLinkReturns(t *testing.T) {
 	for _, lateness := range []time.Duration{0, 300 * millisecond} {
 		t.Run(lateness.String(), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				network := startProbingNetwork(t, 12, enableAlternatives)
+				network := startProbingNetwork(t, 12)
 				network.update(func() {
 					network.getExtraDelay = func(sent sentMessage) time.Duration {
 						if _, isReplies := sent.content.(message.Replies); isReplies && sent.from == exitID {
@@ -58,23 +55,23 @@ func TestRecoveredMixOnASlowLinkReturns(t *testing.T) {
 				network.blockMessages(func(sent sentMessage) bool { return isBatchedPacket(sent) && sent.to == exitID })
 				network.runSlots(8)
 				if network.listAvoided(chain.Bitmap{}) != chaintest.NewBitmap(exitID) {
-					t.Fatal("expected a bypass of the dropping exit only")
+					t.Fatal("expected a report of the dropping exit only")
 				}
 				network.blockMessages(nil)
-				network.runSlots(minBypassSlots + 2)
+				network.runSlots(8)
 				network.runUnframedSlots(1, chain.Bitmap{})
 			})
 		})
 	}
 }
 
-// Three of nine exits are bypassed when a block removes others. Every exit loses its probes.
-func TestBypassesStayWithinAThirdOfAShrunkLayer(t *testing.T) {
+// Three of nine exits are droppers when a block removes others. Every exit loses its probes.
+func TestDroppersStayWithinAThirdOfAShrunkLayer(t *testing.T) {
 	roster := chaintest.NewNetwork(t, 27, chain.GetDefaultParameters("")).Directory.Roster
 	for exitCount, expectedCount := range map[int]int{9: 3, 6: 2, 3: 1, 2: 0} {
 		var scores dropScores
-		for slot := range uint64(dropperScore + 1) {
-			scores.updateBypassed(roster, chain.LayerExit, roster.Occupied(), slot)
+		for range dropperScore + 1 {
+			scores.updateDroppers(roster, chain.LayerExit)
 			for _, id := range roster.Layer(chain.LayerExit) {
 				scores.byID.Get(id).recordOutcome(false)
 			}
@@ -83,9 +80,9 @@ func TestBypassesStayWithinAThirdOfAShrunkLayer(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		scores.updateBypassed(shrunk, chain.LayerExit, shrunk.Occupied(), dropperScore+1)
-		if count := scores.bypassed.Count(); count != expectedCount {
-			t.Errorf("%d of %d exits are bypassed, expected %d", count, exitCount, expectedCount)
+		scores.updateDroppers(shrunk, chain.LayerExit)
+		if count := scores.droppers.Count(); count != expectedCount {
+			t.Errorf("%d of %d exits are droppers, expected %d", count, exitCount, expectedCount)
 		}
 	}
 }

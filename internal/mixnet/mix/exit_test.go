@@ -36,7 +36,7 @@ func TestOnlyAnExitAnswersRequestsAndOnlyOncePerSlot(t *testing.T) {
 				if err != nil {
 					t.Fatal(err)
 				}
-				network.getMixer(middleID).HandleMessage(entryID+exitID-test.target, message.Packet{Label: label, Data: envelope.Seal(requestBody).GetPacket()}.Encode())
+				network.getMixer(middleID).HandleMessage(entryID+exitID-test.target, message.Packet{Label: label, Data: envelope.Seal(requestBody)}.Encode())
 			}
 			network.advanceTo(50 * time.Second)
 			network.expectDrops(test.target, dropRoute, requestCount)

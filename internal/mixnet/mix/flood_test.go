@@ -118,7 +118,7 @@ func TestFaultyValidatorsCannotSpendAnHonestEntrysQuota(t *testing.T) {
 							2*time.Second-linkDelay+5*millisecond,
 						)
 						network.getMixer(entryID).
-							HandleMessage(faulty, message.Packet{Label: label, Data: envelope.Seal(message.EncodeBody(message.BodyDrop, nil)).GetPacket()}.Encode())
+							HandleMessage(faulty, message.Packet{Label: label, Data: envelope.Seal(message.EncodeBody(message.BodyDrop, nil))}.Encode())
 					}
 				}
 				network.advanceTo(39300 * millisecond)

@@ -14,7 +14,7 @@ import (
 	"github.com/bilvana/mixledger/internal/mixnet/onion"
 )
 
-// listAvoided returns the mixes that some validator outside faulty bypasses, and the entries that tell their phones to
+// listAvoided returns the mixes that some validator outside faulty names as droppers, and the entries that tell their phones to
 // leave.
 func (n *testNetwork) listAvoided(faulty chain.Bitmap) (avoided chain.Bitmap) {
 	for id := range n.Directory.Live.All() {
@@ -22,7 +22,7 @@ func (n *testNetwork) listAvoided(faulty chain.Bitmap) (avoided chain.Bitmap) {
 			avoided.Set(id)
 		}
 		if !faulty.Has(id) {
-			avoided = avoided.Union(chaintest.NewBitmap(n.getMixer(id).GetStatistics().BypassedMixes...))
+			avoided = avoided.Union(chaintest.NewBitmap(n.getMixer(id).GetStatistics().Droppers...))
 		}
 	}
 	return avoided
@@ -42,7 +42,7 @@ func (n *testNetwork) runUnframedSlots(count int, faulty chain.Bitmap) {
 // Three of each layer's ten drop everything that they exchange with one honest middle.
 func TestLessThanAThirdCannotFrameAMix(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network, faulty := startProbingNetwork(t, 30, enableAlternatives), chaintest.NewBitmap(3, 4, 5, 6, 7, 8, 9, 10, 11)
+		network, faulty := startProbingNetwork(t, 30), chaintest.NewBitmap(3, 4, 5, 6, 7, 8, 9, 10, 11)
 		network.blockMessages(func(sent sentMessage) bool {
 			isInbound := faulty.Has(sent.from) && sent.to == middleID
 			isOutbound := sent.from == middleID && faulty.Has(sent.to)
@@ -57,7 +57,7 @@ func TestFaultyMiddlesFrameNoMix(t *testing.T) {
 	for name, dropsAll := range map[string]bool{"three_entries_per_exit": false, "all_packets": true} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				network, faulty := startProbingNetwork(t, 30, enableAlternatives), chaintest.NewBitmap(4, 7, 10, 13, 16, 19, 22, 25, 28)
+				network, faulty := startProbingNetwork(t, 30), chaintest.NewBitmap(4, 7, 10, 13, 16, 19, 22, 25, 28)
 				exits := map[uint32]chain.ValidatorID{}
 				network.blockMessages(func(sent sentMessage) bool {
 					switch content := sent.content.(type) {
@@ -76,9 +76,9 @@ func TestFaultyMiddlesFrameNoMix(t *testing.T) {
 }
 
 // Nine of ten exits drop the packets of half of the middles, which the entries cannot tell from droppers.
-func TestFaultyExitsRedirectAtMostAThirdOfAnEntrysPackets(t *testing.T) {
+func TestFaultyExitsFrameAtMostAThirdOfTheMiddles(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network, faulty := startProbingNetwork(t, 30, enableAlternatives), chaintest.NewBitmap(5, 8, 11, 14, 17, 20, 23, 26, 29)
+		network, faulty := startProbingNetwork(t, 30), chaintest.NewBitmap(5, 8, 11, 14, 17, 20, 23, 26, 29)
 		network.blockMessages(func(sent sentMessage) bool {
 			return isBatchedPacket(sent) && faulty.Has(sent.to) && sent.from < 15
 		})
@@ -87,14 +87,14 @@ func TestFaultyExitsRedirectAtMostAThirdOfAnEntrysPackets(t *testing.T) {
 			network.runSlots(1)
 			for _, id := range network.Directory.Roster.Layer(chain.LayerEntry) {
 				statistics := network.getMixer(id).GetStatistics()
-				maxCount = max(maxCount, len(statistics.BypassedMixes))
+				maxCount = max(maxCount, len(statistics.Droppers))
 				if statistics.IsLosingProbes {
 					t.Fatalf("the honest entry %d tells its phones to leave", id)
 				}
 			}
 		}
 		if maxCount != 3 {
-			t.Fatalf("an entry bypasses up to %d of 10 middles, expected 3", maxCount)
+			t.Fatalf("an entry names up to %d of 10 middles, expected 3", maxCount)
 		}
 	})
 }
@@ -104,7 +104,7 @@ func TestFloodWithinTheQuotasCannotFrameAnExit(t *testing.T) {
 	for _, packetCount := range []int{0, 70} {
 		t.Run(fmt.Sprint(packetCount), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				network := startNetwork(t, 30, chain.ScheduleSlotted, enableAlternatives)
+				network := startNetwork(t, 30, chain.ScheduleSlotted, nil)
 				network.uplink = 1e6
 				network.startProbes()
 				faulty, source, view := chaintest.NewBitmap(3, 6, 9), route.NewSource(), network.Directory.GetView()
@@ -126,7 +126,7 @@ func TestFloodWithinTheQuotasCannotFrameAnExit(t *testing.T) {
 							if err != nil {
 								t.Fatal(err)
 							}
-							packet := message.Packet{Label: label, Data: envelope.Seal(coverBody).GetPacket()}
+							packet := message.Packet{Label: label, Data: envelope.Seal(coverBody)}
 							network.getMixer(middle).HandleMessage(entry, packet.Encode())
 						}
 					}
@@ -144,7 +144,7 @@ func TestFloodWithinTheQuotasCannotFrameAnExit(t *testing.T) {
 // The exits' bundles are spread over a second, in the same order in every slot, and every block commits at T+9.9s.
 func TestLateRepliesAndCommitsUnderLoadFrameNobody(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network := startProbingNetwork(t, 30, enableAlternatives)
+		network := startProbingNetwork(t, 30)
 		network.update(func() {
 			network.getExtraDelay = func(sent sentMessage) time.Duration {
 				if _, isReplies := sent.content.(message.Replies); isReplies && sent.from%3 == exitID {
@@ -175,7 +175,7 @@ func TestEarlyBundlesCannotEndTheWaitForHonestOnes(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				network := startProbingNetwork(t, 30, enableAlternatives)
+				network := startProbingNetwork(t, 30)
 				if name != "nine_answering_exits" { // These also send their real bundles, so no probe need be lost.
 					network.blockMessages(func(sent sentMessage) bool { return faulty.Has(sent.from) })
 				}
@@ -196,8 +196,8 @@ func TestEarlyBundlesCannotEndTheWaitForHonestOnes(t *testing.T) {
 					}
 					framed = framed.Union(network.listAvoided(faulty).Subtract(faulty))
 					for _, id := range roster.Layer(chain.LayerEntry) {
-						if bypassed := network.getMixer(id).GetStatistics().BypassedMixes; len(bypassed) > 3 {
-							t.Fatalf("entry %d bypasses the middles %v, expected at most 3", id, bypassed)
+						if droppers := network.getMixer(id).GetStatistics().Droppers; len(droppers) > 3 {
+							t.Fatalf("entry %d names the middles %v, expected at most 3", id, droppers)
 						}
 					}
 				}

@@ -93,8 +93,6 @@ type testNetwork struct {
 	extraRoundTrips map[chain.ValidatorID]time.Duration
 }
 
-func enableAlternatives(parameters *chain.Parameters) { parameters.AlternativeMixes = true }
-
 // startNetwork returns a network without node loops, unless adjust sets their interval.
 func startNetwork(t *testing.T, validatorCount int, schedule chain.Schedule, adjust func(*chain.Parameters)) *testNetwork {
 	parameters := chain.GetDefaultParameters(schedule)

@@ -6,8 +6,7 @@
 //	                          └─ inner ───── exit.go: hold until the slot's block is executed, then answer
 //	reply ──────── circuit.go ─┬─ batched ── batch.go: wait for the whole layer, then pass all on at once
 //	                           └─ single ─── pass on after an exponential delay
-//	silence.go ─── resend.go: a silent hop's packets go to its alternative ── wave.go, handoff.go
-//	probe ──────── probe.go: a validator's own payload packet; droppers.go: bypass the next hops that lose them
+//	probe ──────── probe.go: a validator's own payload packet; droppers.go: name the next hops that lose them
 //
 // One goroutine does all of this. A delay counts from the packet's arrival, so time in the inbox is not
 // added to it, and no packet leaves early. Requests and answers are opaque bytes.
@@ -52,10 +51,10 @@ type Config struct {
 	SendAt func(departure time.Time, to chain.ValidatorID, message []byte)
 	// SendBundle sends a message for which the recipient waits, so that one lost datagram should cost no time.
 	SendBundle func(to chain.ValidatorID, message []byte)
-	// Links finds silent mixes. If it is nil, no packet is resent.
+	// Links, if not nil, shortens the wait for a silent mix and lengthens that for a distant one.
 	Links Links
-	// OnHandoffChange and OnSelfTestChange, if not nil, follow a change of GetHandoffState and of IsLosingProbes.
-	OnHandoffChange, OnSelfTestChange func()
+	// OnSelfTestChange, if not nil, follows a change of IsLosingProbes.
+	OnSelfTestChange func()
 	// UsedSlots is the last result of GetUsedSlots in the previous process. OnUsedSlotsChange, if not nil, follows a change.
 	UsedSlots         UsedSlots
 	OnUsedSlotsChange func()
@@ -73,7 +72,7 @@ type Config struct {
 	IsFetching func() bool
 	// ReadTransition returns the encoded chain.Transition that leaves a roster epoch.
 	ReadTransition func(epoch uint32) ([]byte, error)
-	// SendsProbes is false only in tests that count packets. Without probes, no dropper is bypassed.
+	// SendsProbes is false only in tests that count packets.
 	SendsProbes bool
 	// UplinkBitsPerSecond paces the frames to phones and bounds the packets per slot.
 	UplinkBitsPerSecond int64
@@ -124,7 +123,6 @@ type Mixer struct {
 	requests       []heldRequest
 	drops          map[string]uint64
 	published      Statistics
-	handoff        HandoffState
 	isLosingProbes bool
 	spread         spreadController
 	usedSlots      UsedSlots // Only the goroutine of Run assigns it.
@@ -145,7 +143,6 @@ type Mixer struct {
 	exit           exit
 	loops          loopMonitor
 	prober         prober
-	detector       silenceDetector
 	bundleRecords  chain.ValidatorTable[bundleRecord]
 	concentrations chain.ValidatorTable[concentration]
 }
@@ -260,7 +257,7 @@ func (m *Mixer) advance(now time.Time) time.Time {
 	m.dispatchArrivals(now, arrivals)
 	m.announceResumption(now)
 	for _, step := range [...]func(time.Time) time.Time{
-		m.advanceExit, m.advanceFailover, m.advanceBatches, m.advanceDownlink, m.advanceLoops, m.advanceProbes,
+		m.advanceExit, m.advanceBatches, m.advanceDownlink, m.advanceLoops, m.advanceProbes,
 	} {
 		deadline = gridtimer.Earliest(deadline, step(now))
 	}
@@ -278,14 +275,8 @@ func (m *Mixer) dispatchArrivals(now time.Time, arrivals []arrival) {
 		case message.Uplink:
 			m.countDrop(m.handleUplink(item.at, item.phone, content))
 		case message.Packet:
-			layer := onion.Layer{Label: content.Label, Packet: content.Data, Wrap: content.Wrap}
+			layer := onion.Layer{Label: content.Label, Packet: content.Data}
 			packets = append(packets, &arrivedPacket{at: item.at, from: item.from, Layer: layer})
-		case message.Resend:
-			resent, reason := m.acceptResend(item.at, item.from, content)
-			packets = append(packets, resent...)
-			m.countDrop(reason)
-		case message.ResendReplies:
-			m.countDrop(m.handleResendReplies(item.from, content))
 		case message.Replies:
 			m.handleReplies(item.at, item.from, content)
 		case message.ReleaseRequest:

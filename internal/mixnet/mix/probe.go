@@ -83,7 +83,7 @@ func (m *Mixer) advanceProbes(now time.Time) time.Time {
 	}
 	finished := m.takeFinishedProbes()
 	m.evaluateOwnLosses(finished, usable)
-	m.evaluateNextHops(finished, tested, usable, slot)
+	m.evaluateNextHops(finished, usable)
 	state.byMarker = make(map[[probeMarkerSize]byte]*probe)
 	var planned []*probe
 	if len(m.state.Keys) > 0 && usable.Has(m.state.Self) && m.config.Clock.IsSynchronized() {
@@ -132,19 +132,16 @@ func (m *Mixer) evaluateOwnLosses(finished []*probe, usable chain.Bitmap) {
 	case len(finished) > 0:
 		state.hasLostAll = true
 	}
-	bypassed := m.listBypassed()
 	for _, p := range finished {
-		if !slices.ContainsFunc(p.path[:], bypassed.Has) {
-			m.recordOutcome(p.isAnswered())
-		}
+		m.recordOutcome(p.isAnswered())
 	}
 }
 
-// evaluateNextHops updates the scores, and the bypasses of slot.
-func (m *Mixer) evaluateNextHops(finished []*probe, tested, usable chain.Bitmap, slot uint64) {
+// evaluateNextHops updates the scores.
+func (m *Mixer) evaluateNextHops(finished []*probe, usable chain.Bitmap) {
 	scores, layer := &m.prober.scores, m.getLayer(m.state.Self)
 	if layer != chain.LayerEntry && layer != chain.LayerMiddle {
-		*scores, m.statistics.BypassedMixes = dropScores{}, nil
+		*scores, m.statistics.Droppers = dropScores{}, nil
 		return
 	}
 	// If every probe is lost, the cause is this validator or the whole network.
@@ -156,8 +153,8 @@ func (m *Mixer) evaluateNextHops(finished []*probe, tested, usable chain.Bitmap,
 			scores.byID.Get(p.path[layer]).recordOutcome(p.isAnswered())
 		}
 	}
-	scores.updateBypassed(m.getRoster(), layer+1, tested, slot)
-	m.statistics.BypassedMixes = slices.Collect(scores.bypassed.All())
+	scores.updateDroppers(m.getRoster(), layer+1)
+	m.statistics.Droppers = slices.Collect(scores.droppers.All())
 }
 
 // planProbes returns the probes of slot, with their paths.
@@ -278,21 +275,6 @@ func (m *Mixer) releaseProbes(now time.Time, circuits []*circuit) []*circuit {
 		}
 		return true
 	})
-}
-
-// finishLateProbes reads a bundle that has missed the short wait for a bypassed mix. A recovered mix on a slow link
-// could otherwise never return.
-func (s *slotState) finishLateProbes(at time.Time, from chain.ValidatorID, replies []message.Reply) {
-	if !s.bypassed.Has(from) || !at.Before(s.batch.timeoutAt) {
-		return
-	}
-	for _, reply := range replies {
-		key := circuitKey{from, reply.CircuitID}
-		if upstream := s.circuits[key]; upstream != nil && upstream.probe != nil {
-			upstream.probe.finish(reply.Data)
-			delete(s.circuits, key)
-		}
-	}
 }
 
 func (p *probe) finish(reply []byte) {

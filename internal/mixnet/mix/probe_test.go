@@ -118,20 +118,17 @@ func TestMixesThatDropPayloadAreFoundWithinEightSlotsAndReturn(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				network := startProbingNetwork(t, 30, enableAlternatives)
+				network := startProbingNetwork(t, 30)
 				phones := network.connectPhones(200, faulty)
 				network.update(func() { setFault(network) })
 				if network.runRequestSlot(phones) == 0 {
 					t.Fatal("the droppers lose no request")
 				}
 				network.runSlots(7)
-				for _, slotCount := range []int{0, 2 * minBypassSlots} { // Droppers do not return by time alone.
+				for _, slotCount := range []int{0, 36} { // Droppers do not return by time alone.
 					network.runSlots(slotCount)
 					if avoided := network.listAvoided(faulty); avoided != faulty {
 						t.Fatalf("%v are avoided, expected 3, 4 and 5", slices.Collect(avoided.All()))
-					}
-					if lostCount := network.runRequestSlot(phones); lostCount > 0 {
-						t.Fatalf("%d of %d requests are lost, %d slots after the eighth", lostCount, len(phones), slotCount)
 					}
 				}
 				network.update(func() { network.isBlocked, network.rewrite = nil, nil })
@@ -139,30 +136,14 @@ func TestMixesThatDropPayloadAreFoundWithinEightSlotsAndReturn(t *testing.T) {
 				if avoided := network.listAvoided(faulty); avoided.Count() > 0 {
 					t.Fatalf("%v are still avoided after they recovered", slices.Collect(avoided.All()))
 				}
+				for _, phone := range phones {
+					phone.takeFrames()
+				}
+				if lostCount := network.runRequestSlot(phones); lostCount > 0 {
+					t.Fatalf("%d of %d requests are lost after the recovery", lostCount, len(phones))
+				}
 			})
 		})
-	}
-}
-
-// The dropper answers its probes whenever it is bypassed, and nothing otherwise.
-func TestBypassDoublesForAMixThatAnswersOnlyProbes(t *testing.T) {
-	roster := chaintest.NewNetwork(t, 30, chain.GetDefaultParameters("")).Directory.Roster
-	var scores dropScores
-	var lengths []int
-	for slot := uint64(1); len(lengths) < 8; slot++ {
-		wasBypassed := scores.bypassed.Has(exitID)
-		for _, id := range scores.planTargets(slices.Clone(roster.Layer(chain.LayerExit)), slot) {
-			scores.byID.Get(id).recordOutcome(id != exitID || wasBypassed)
-		}
-		scores.updateBypassed(roster, chain.LayerExit, roster.Occupied(), slot)
-		if wasBypassed {
-			lengths[len(lengths)-1]++
-		} else if scores.bypassed.Has(exitID) {
-			lengths = append(lengths, 0)
-		}
-	}
-	if expected := []int{18, 36, 72, 144, 288, 360, 360, 0}; !slices.Equal(lengths, expected) {
-		t.Fatalf("the bypasses last %v slots, expected %v", lengths, expected)
 	}
 }
 
@@ -252,7 +233,7 @@ func TestFloodOfOneEntryRaisesTheDrainTimeByLessThanHalfASecond(t *testing.T) {
 				if err != nil {
 					t.Fatal(err)
 				}
-				packet := message.Packet{Label: label, Data: envelope.Seal(coverBody).GetPacket()}
+				packet := message.Packet{Label: label, Data: envelope.Seal(coverBody)}
 				network.getMixer(middle).HandleMessage(entryID, packet.Encode())
 			}
 			network.runSlots(1)

@@ -27,7 +27,7 @@ func TestFloodDisplacesOnlyItsSendersPackets(t *testing.T) {
 		network.advanceTo(20010 * millisecond)
 		for range 2 * limits.total {
 			envelope := network.buildEnvelope(2, middleID, exitID)
-			network.getMixer(middleID).HandleMessage(floodingEntry, message.Packet{Label: envelope.Route.Label, Data: envelope.Seal(coverBody).GetPacket()}.Encode())
+			network.getMixer(middleID).HandleMessage(floodingEntry, message.Packet{Label: envelope.Route.Label, Data: envelope.Seal(coverBody)}.Encode())
 		}
 		network.advanceTo(23 * time.Second)
 		network.commitBlock()

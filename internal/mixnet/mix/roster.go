@@ -4,8 +4,8 @@ import "github.com/bilvana/mixledger/internal/chain"
 
 // A block can change the roster at any time in a slot, while a mix holds packets and replies.
 
-// applyLayerChange ends this mix's previous role once a block has moved or removed it. So every batched circuit, wave
-// and hold belongs to the current layer.
+// applyLayerChange ends this mix's previous role once a block has moved or removed it. So every batched circuit
+// belongs to the current layer.
 func (m *Mixer) applyLayerChange() {
 	layer := m.getLayer(m.state.Self)
 	if layer == m.layer {
@@ -14,12 +14,10 @@ func (m *Mixer) applyLayerChange() {
 	m.layer = layer
 	for _, state := range m.slots {
 		state.clearBatchedCircuits()
-		clear(state.takeovers)
-		state.waves, state.batch.expected = nil, chain.Bitmap{}
+		state.batch.expected = chain.Bitmap{}
 	}
 	m.exit.drainTime, m.statistics.DrainTime = 0, 0
 	m.drainTime.Store(0)
-	m.publishHandoffState(false)
 }
 
 // markReplacedMembers marks the IDs that have lost their holder, in every slot for which it could have sent packets, and

@@ -9,7 +9,6 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/chain/chaintest"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
-	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
 	"github.com/bilvana/mixledger/internal/mixnet/suspicion"
 )
 
@@ -29,38 +28,6 @@ func (n *testNetwork) setMembers(id chain.ValidatorID, edit func(members []chain
 		state.Keys = nil
 	}
 	n.getMixer(id).SetChainState(state)
-}
-
-// A resent packet waits for its wave while a block removes its exit from the roster.
-func TestWaveOmitsAnExitThatHasLeftTheRoster(t *testing.T) {
-	for name, removesExit := range map[string]bool{"control": false, "removed": true} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				test := startFailoverTest(t)
-				roster := test.Directory.Roster
-				alternative := route.ListAlternatives(roster, middleID, failoverSlot)[0]
-				test.advanceTo(failoverStart + blockOffset)
-				parcel := test.buildEnvelope(failoverSlot, middleID, exitID).Seal(coverBody)
-				test.getMixer(alternative).HandleMessage(entryID, message.Resend{
-					Slot: failoverSlot, Failed: middleID,
-					Items: []message.WrappedPacket{{Wrap: parcel.GetWrap(1), Packet: parcel.GetPacket()}},
-				}.Encode())
-				time.Sleep(linkDelay)
-				test.commitBlock()
-				if removesExit {
-					test.setMembers(alternative, func(members []chain.Member) { members[exitID] = chain.Member{} })
-				}
-				for _, entry := range roster.Layer(chain.LayerEntry)[1:] {
-					resend := message.Resend{Slot: failoverSlot, Failed: middleID}
-					test.getMixer(alternative).HandleMessage(entry, resend.Encode())
-				}
-				test.advanceTo(failoverStart + 7*time.Second)
-				if replyCount := len(listSent[message.ResendReplies](test.testNetwork, alternative)); replyCount != 1 {
-					t.Errorf("the alternative answered %d resends, expected 1", replyCount)
-				}
-			})
-		})
-	}
 }
 
 // A middle suspects both exits, so it waits for both. One sends its bundle, and a block removes the other.
@@ -137,28 +104,6 @@ func TestRemovedValidatorSignsNoStatement(t *testing.T) {
 					func(sent sentMessage) bool { return sent.to != entryID })
 				if len(statements) != expectedCount {
 					t.Errorf("the entry gets %d statements, expected %d", len(statements), expectedCount)
-				}
-			})
-		})
-	}
-}
-
-// A held hand-off also holds a validator's key announcements and approvals, in any layer.
-func TestExitThatChangesItsLayerEndsItsHold(t *testing.T) {
-	for name, layer := range map[string]uint8{"control": chain.LayerExit, "layer_change": chain.LayerMiddle} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				network := startNetwork(t, 6, chain.ScheduleSlotted, enableAlternatives)
-				network.update(func() { network.silentSince = map[chain.ValidatorID]time.Time{middleID: time.Now()} })
-				network.startMixer(exitID)
-				network.advanceTo(2*slotLength + 1300*millisecond)
-				if !network.getMixer(exitID).GetHandoffState().IsHeld {
-					t.Fatal("the exit does not hold its hand-off for the silent middle")
-				}
-				network.setMembers(exitID, func(members []chain.Member) { members[exitID].Layer = layer })
-				network.advanceTo(2*slotLength + 9*time.Second)
-				if network.getMixer(exitID).GetHandoffState().IsHeld {
-					t.Error("the hand-off is still held at the end of the slot")
 				}
 			})
 		})

@@ -17,7 +17,7 @@ import (
 // sealInner returns an inner packet without a delay, which middle has built itself.
 func (n *testNetwork) sealInner(label onion.Label, middle, recipient chain.ValidatorID, body []byte) message.Packet {
 	envelope := n.buildEnvelopeWithDelay(label, middle, recipient, 0)
-	return message.Packet{Label: label, Data: envelope.SealInner(body).GetPacket()}
+	return message.Packet{Label: label, Data: envelope.SealInner(body)}
 }
 
 // computePacketLateness returns how long the last batched packet of id waits for an uplink that sends the messages of
@@ -85,9 +85,8 @@ func TestOneMiddleCannotFillAnExitsQueue(t *testing.T) {
 				network.advanceTo(2*slotLength + 10*millisecond)
 				packet := network.sealInner(onion.Label{Slot: 2, IsBatched: true}, faultyID, exitID, coverBody)
 				network.getMixer(exitID).HandleMessage(faultyID, packet.Encode())
-				copies := slices.Repeat([]message.WrappedPacket{{Packet: packet.Data}}, message.MaxBundleReplies)
-				for count := 0; count < packetCount; count += len(copies) {
-					network.getMixer(exitID).HandleMessage(faultyID, message.Resend{Slot: 2, Items: copies}.Encode())
+				for count := 0; count < packetCount; count++ {
+					network.getMixer(exitID).HandleMessage(faultyID, packet.Encode())
 				}
 				network.runSlots(1)
 				if !hasAnswer(phone.takeFrames(), keys) {
@@ -114,10 +113,9 @@ func TestMiddlesInTurnCannotFillAnExitsQueue(t *testing.T) {
 				faulty := network.Directory.Roster.Layer(chain.LayerMiddle)[1:][:faultyCount]
 				packet := network.sealInner(onion.Label{Slot: 2, IsBatched: true}, faulty[0], exitID, coverBody)
 				network.getMixer(exitID).HandleMessage(faulty[0], packet.Encode())
-				copies := slices.Repeat([]message.WrappedPacket{{Packet: packet.Data}}, message.MaxBundleReplies)
 				for index, middle := range faulty {
-					for count := 0; count <= 50_000>>index; count += len(copies) {
-						network.getMixer(exitID).HandleMessage(middle, message.Resend{Slot: 2, Items: copies}.Encode())
+					for count := 0; count <= 50_000>>index; count++ {
+						network.getMixer(exitID).HandleMessage(middle, packet.Encode())
 					}
 				}
 				network.runSlots(1)

@@ -43,13 +43,8 @@ type Statistics struct {
 	ReplyFrames   uint64 `json:"reply_frames"`  // slotted reply frames, dummies included
 	DummyReplies  uint64 `json:"dummy_replies"` // for a forwarded packet whose reply missed the batch
 	QueueDepth    int    `json:"queue_depth"`   // packets held at the start of the slot
-	// ResentPackets went to an alternative or left in one of Waves, and AbandonedPackets had no alternative left.
-	ResentPackets    uint64 `json:"resent_packets"`
-	AbandonedPackets uint64 `json:"abandoned_packets"`
-	Waves            uint64 `json:"waves"`
-	// BypassedMixes lose this mix's probes, and BypassedPackets went to their alternatives, if they have any.
-	BypassedMixes   []chain.ValidatorID `json:"bypassed_mixes,omitempty"`
-	BypassedPackets uint64              `json:"bypassed_packets"`
+	// Droppers lose this mix's probes.
+	Droppers []chain.ValidatorID `json:"bypassed_mixes,omitempty"`
 	// IsLosingProbes means that this entry loses its probes on all paths, and tells its phones to leave.
 	IsLosingProbes bool `json:"losing_probes,omitempty"`
 	// IsRepeatingSlots means that this mix refuses the current slot, which it used before network time stepped back.

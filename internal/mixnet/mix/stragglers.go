@@ -26,7 +26,18 @@ const (
 	missedAllowancePercent = 12
 	// A distant mix is one round trip late in every slot, so its allowances are at least this share of that round trip.
 	roundTripAllowancePercent = 125
+	// A lone straggler that answers no ping gets one in unheardWaitDivisor parts of a slot.
+	unheardWaitDivisor, pingInterval = 20, 100 * time.Millisecond
 )
+
+// Links is what the Mixer needs of the transport to tell a failed peer from a slow one.
+type Links interface {
+	// Ping asks for an acknowledgement, ahead of all queued messages.
+	Ping(to chain.ValidatorID)
+	// GetLastHeard returns the time of the last datagram from id.
+	GetLastHeard(id chain.ValidatorID) time.Time
+	GetRTT(id chain.ValidatorID) time.Duration
+}
 
 // bundleRecord is what a mix remembers of another's bundles.
 type bundleRecord struct {
@@ -35,14 +46,9 @@ type bundleRecord struct {
 	debt time.Duration
 }
 
-// isDelivering is the local answer to whether a packet for id would get through in slot.
-func (m *Mixer) isDelivering(id chain.ValidatorID, slot uint64) bool {
-	return m.state.Directory.Live.Has(id) && !m.suspects.Has(id) && !m.hasShortAllowance(id, slot)
-}
-
-// hasShortAllowance reports whether id missed its last bundle, or is bypassed and so owes replies to probes only.
-func (m *Mixer) hasShortAllowance(id chain.ValidatorID, slot uint64) bool {
-	return m.bundleRecords.Get(id).hasMissed || m.getSlotState(slot).bypassed.Has(id)
+// isDelivering is the local answer to whether a packet for id would get through.
+func (m *Mixer) isDelivering(id chain.ValidatorID) bool {
+	return m.state.Directory.Live.Has(id) && !m.suspects.Has(id) && !m.bundleRecords.Get(id).hasMissed
 }
 
 // getStragglerDeadline returns when to stop waiting for pending, or zero if only the batch's timeout applies.
@@ -56,7 +62,7 @@ func (m *Mixer) getStragglerDeadline(
 	if batch.stragglersSince.IsZero() {
 		pendingCount := 0
 		for id := range pending.All() {
-			if m.isDelivering(id, slot) {
+			if m.isDelivering(id) {
 				pendingCount++
 			}
 		}
@@ -69,11 +75,11 @@ func (m *Mixer) getStragglerDeadline(
 	for id := range pending.All() {
 		record := m.bundleRecords.Get(id)
 		wait := m.getBatchTimeout() - record.debt
-		if m.hasShortAllowance(id, slot) {
+		if record.hasMissed {
 			wait = m.computeAllowance(id, missedAllowancePercent)
 		}
 		if m.isLoneAndUnheard(batch, id) {
-			wait = min(wait, m.getBriefWait()+m.getReplyDrain()-m.getParameters().ReplyDrain)
+			wait = min(wait, m.getParameters().BlockInterval/unheardWaitDivisor+m.getReplyDrain()-m.getParameters().ReplyDrain)
 		}
 		deadline = gridtimer.Latest(deadline, batch.stragglersSince.Add(wait))
 	}
@@ -82,8 +88,23 @@ func (m *Mixer) getStragglerDeadline(
 
 // isLoneAndUnheard reports whether straggler id has answered no ping, and may be the only operator to have failed.
 func (m *Mixer) isLoneAndUnheard(batch *replyBatch, id chain.ValidatorID) bool {
-	return m.config.Links != nil && m.isFew(batch.failed.Union(batch.stragglers).Count(), m.getLayer(id)) &&
-		m.config.Links.GetLastHeard(id).Before(batch.stragglersSince)
+	isLone := batch.stragglers.Count() <= max(1, len(m.getRoster().Layer(m.getLayer(id)))/stragglerDivisor)
+	return m.config.Links != nil && isLone && m.config.Links.GetLastHeard(id).Before(batch.stragglersSince)
+}
+
+// pingStragglers pings those for which isLoneAndUnheard holds, and returns when to call it again, or zero.
+func (m *Mixer) pingStragglers(now time.Time, batch *replyBatch) time.Time {
+	if now.Before(batch.nextPingAt) {
+		return batch.nextPingAt
+	}
+	batch.nextPingAt = time.Time{}
+	for id := range batch.stragglers.Subtract(batch.complete).All() {
+		if m.isLoneAndUnheard(batch, id) {
+			m.config.Links.Ping(id)
+			batch.nextPingAt = now.Add(pingInterval)
+		}
+	}
+	return batch.nextPingAt
 }
 
 func (m *Mixer) requestReleases(now time.Time, slot uint64, stragglers chain.Bitmap) {

@@ -16,9 +16,9 @@ const (
 	hpkeSuite = "HPKE-v1HPKE\x00\x20\x00\x01\x00\x03"
 
 	// applicationInfo is the format version.
-	applicationInfo = "mixledger/onion/3"
-	padExportName   = "wrap"
-	replyExportName = "reply"
+	applicationInfo  = "mixledger/onion/4"
+	packetExportName = "packet"
+	replyExportName  = "reply"
 )
 
 // maxInputSize exceeds every input of computeHMAC, so that none leaves the stack.
@@ -60,30 +60,21 @@ func expandLabeled(suite string, key [sha256.Size]byte, label string, info []byt
 	return computeHMAC(key[:], append(append(input, info...), 1))
 }
 
-// recipientKeys is what one recipient's HPKE context exports.
-type recipientKeys struct {
-	pad   Wrap
-	reply ReplyKey
+// layerKeys is what the HPKE context of one layer exports. Each key protects one message.
+type layerKeys struct {
+	packet [keySize]byte
+	reply  ReplyKey
 }
 
-// deriveRecipientKeys binds the reply key to label. Another recipient can seal the layer again for another slot, whose
-// replay filter would admit it.
-func deriveRecipientKeys(diffieHellman, ephemeralKey, recipientKey *[keySize]byte, label Label) recipientKeys {
+func deriveLayerKeys(diffieHellman, ephemeralKey, recipientKey *[keySize]byte, label Label) layerKeys {
 	extracted := extractLabeled(kemSuite, nil, "eae_prk", diffieHellman[:])
 	kemContext := append(append(make([]byte, 0, 2*keySize), ephemeralKey[:]...), recipientKey[:]...)
 	shared := expandLabeled(kemSuite, extracted, "shared_secret", kemContext, keySize)
 	secret := extractLabeled(hpkeSuite, shared[:], "secret", nil)
 	exporter := expandLabeled(hpkeSuite, secret, "exp", keyScheduleContext, sha256.Size)
-	pad := expandLabeled(hpkeSuite, exporter, "sec", []byte(padExportName), WrapSize)
+	packet := expandLabeled(hpkeSuite, exporter, "sec", []byte(packetExportName), keySize)
 	replyContext := append(append(make([]byte, 0, maxInputSize), replyExportName...), label.encode()...)
-	return recipientKeys{Wrap(pad[:]), expandLabeled(hpkeSuite, exporter, "sec", replyContext, keySize)}
-}
-
-// newLayerAEAD returns the cipher of one layer, which protects one message. The key is HKDF-Extract of seed, salted
-// with the ephemeral key, so that a search for a seed covers only one packet.
-func newLayerAEAD(seed Wrap, ephemeralKey *[keySize]byte) cipher.AEAD {
-	key := computeHMAC(ephemeralKey[:], seed[:])
-	return newAEAD(&key)
+	return layerKeys{packet, expandLabeled(hpkeSuite, exporter, "sec", replyContext, keySize)}
 }
 
 func newAEAD(key *[chacha20poly1305.KeySize]byte) cipher.AEAD {

@@ -3,10 +3,8 @@ package onion
 import (
 	"bytes"
 	"crypto/ecdh"
-	"crypto/hkdf"
 	"crypto/hpke"
 	"crypto/rand"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -40,12 +38,8 @@ var (
 	}
 )
 
-func unwrapLayer(key *KeyPair, label Label, parcel Parcel) *Layer {
-	return unwrapAs(0, key, label, parcel)
-}
-
-func unwrapAs(rank int, key *KeyPair, label Label, parcel Parcel) *Layer {
-	layer := &Layer{Label: label, Packet: parcel.GetPacket(), Wrap: parcel.GetWrap(rank)}
+func unwrapLayer(key *KeyPair, label Label, packet []byte) *Layer {
+	layer := &Layer{Label: label, Packet: packet}
 	UnwrapBatch(key, []*Layer{layer})
 	return layer
 }
@@ -55,7 +49,7 @@ func TestRoundTrip(t *testing.T) {
 	packet := envelope.Seal(testBody)
 	outer := unwrapLayer(middleKey, testRoute.Label, packet)
 	inner := unwrapLayer(exitKey, testRoute.Label, outer.Content)
-	if len(packet) != len(testBody)+2*(LayerOverhead+WrapsSize) || outer.Instruction != (Instruction{500, 120 * time.Millisecond}) ||
+	if len(packet) != len(testBody)+2*LayerOverhead || outer.Instruction != (Instruction{500, 120 * time.Millisecond}) ||
 		inner.Instruction != (Instruction{0, MaxDelay}) ||
 		!bytes.Equal(inner.Content, testBody) {
 		t.Fatalf("the layers are %+v and %+v", outer, inner)
@@ -108,8 +102,7 @@ func TestNoByteIsConstantOnAnyLink(t *testing.T) {
 }
 
 func TestFirstMixDropsEveryAlteration(t *testing.T) {
-	parcel := must(NewEnvelope(testRoute, rand.Reader)).Seal(testBody)
-	packet := parcel.GetPacket()
+	packet := must(NewEnvelope(testRoute, rand.Reader)).Seal(testBody)
 	layers := []*Layer{{Label: Label{78, true}, Packet: packet}, {Label: Label{77, false}, Packet: packet}}
 	for index := range packet {
 		altered := slices.Clone(packet)
@@ -124,8 +117,8 @@ func TestFirstMixDropsEveryAlteration(t *testing.T) {
 	if index := slices.IndexFunc(layers, func(layer *Layer) bool { return layer.IsAuthentic }); index >= 0 {
 		t.Fatalf("alteration %d is authentic", index)
 	}
-	if unwrapLayer(exitKey, testRoute.Label, parcel).IsAuthentic ||
-		!unwrapLayer(middleKey, testRoute.Label, parcel).IsAuthentic {
+	if unwrapLayer(exitKey, testRoute.Label, packet).IsAuthentic ||
+		!unwrapLayer(middleKey, testRoute.Label, packet).IsAuthentic {
 		t.Fatal("expected only the middle's key to open the packet, also after another key was tried")
 	}
 }
@@ -140,35 +133,27 @@ func TestLowOrderMixKeyIsRefused(t *testing.T) {
 
 // The standard library's HPKE passes the vectors of RFC 9180.
 func TestLayersInteroperateWithStandardHPKE(t *testing.T) {
-	keys, route := [recipientCount]*KeyPair{middleKey, generateKeyPair(), generateKeyPair()}, testRoute
-	route.Middle.AlternativeKeys = [AlternativeCount][32]byte{keys[1].Public, keys[2].Public}
-	envelope := must(NewEnvelope(route, rand.Reader))
-	parcel := envelope.Seal(testBody)
-	for rank, key := range keys {
-		privateKey := must(hpke.NewDHKEMPrivateKey(must(ecdh.X25519().NewPrivateKey(key.Private[:]))))
-		ephemeralKey, info := parcel[:keySize], []byte("mixledger/onion/3")
-		recipient := must(hpke.NewRecipient(ephemeralKey, privateKey, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), info))
-		seed := parcel.GetWrap(rank).xor(Wrap(must(recipient.Export("wrap", WrapSize))))
-		aead := must(chacha20poly1305.New(must(hkdf.Extract(sha256.New, seed[:], ephemeralKey))))
-		plaintext := must(
-			aead.Open(nil, make([]byte, aead.NonceSize()), parcel.GetPacket()[keySize:], []byte{0, 0, 0, 77, 1}),
-		)
-		replyKey := ReplyKey(must(recipient.Export("reply\x00\x00\x00\x4d\x01", keySize)))
-		if !bytes.HasPrefix(plaintext, []byte{1, 244, 0, 120}) || replyKey != envelope.GetReplyKeys().middle[rank] {
-			t.Fatalf("rank %d: crypto/hpke opened %x, or exports another reply key", rank, plaintext)
-		}
+	envelope := must(NewEnvelope(testRoute, rand.Reader))
+	packet := envelope.Seal(testBody)
+	privateKey := must(hpke.NewDHKEMPrivateKey(must(ecdh.X25519().NewPrivateKey(middleKey.Private[:]))))
+	info := []byte("mixledger/onion/4")
+	recipient := must(hpke.NewRecipient(packet[:keySize], privateKey, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), info))
+	aead := must(chacha20poly1305.New(must(recipient.Export("packet", keySize))))
+	plaintext := must(aead.Open(nil, make([]byte, aead.NonceSize()), packet[keySize:], []byte{0, 0, 0, 77, 1}))
+	replyKey := ReplyKey(must(recipient.Export("reply\x00\x00\x00\x4d\x01", keySize)))
+	if !bytes.HasPrefix(plaintext, []byte{1, 244, 0, 120}) || replyKey != envelope.GetReplyKeys().middle {
+		t.Fatalf("crypto/hpke opened %x, or exports another reply key", plaintext)
 	}
 }
 
 func TestLayerOfAStandardHPKESenderOpens(t *testing.T) {
 	publicKey := must(hpke.NewDHKEMPublicKey(must(ecdh.X25519().NewPublicKey(middleKey.Public[:]))))
-	info := []byte("mixledger/onion/3")
+	info := []byte("mixledger/onion/4")
 	ephemeralKey, sender, err := hpke.NewSender(publicKey, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), info)
 	if err != nil {
 		t.Fatal(err)
 	}
-	seed := must(sender.Export("wrap", WrapSize)) // The first recipient's wrap is zero.
-	aead := must(chacha20poly1305.New(must(hkdf.Extract(sha256.New, seed, ephemeralKey))))
+	aead := must(chacha20poly1305.New(must(sender.Export("packet", keySize))))
 	plaintext := slices.Concat([]byte{1, 244, 0, 120}, testBody)
 	packet := aead.Seal(ephemeralKey, make([]byte, aead.NonceSize()), plaintext, []byte{0, 0, 0, 77, 1})
 	layer := &Layer{Label: testRoute.Label, Packet: packet}
@@ -179,43 +164,6 @@ func TestLayerOfAStandardHPKESenderOpens(t *testing.T) {
 	}
 }
 
-func TestAnyAlternativesCarryARoundTripUnderKeysOfTheirOwn(t *testing.T) {
-	middles := [recipientCount]*KeyPair{middleKey, generateKeyPair(), generateKeyPair()}
-	exits := [recipientCount]*KeyPair{exitKey, generateKeyPair(), generateKeyPair()}
-	route := testRoute
-	route.Middle.AlternativeKeys = [AlternativeCount][32]byte{middles[1].Public, middles[2].Public}
-	route.Exit.AlternativeKeys = [AlternativeCount][32]byte{exits[1].Public, exits[2].Public}
-	envelope := must(NewEnvelope(route, rand.Reader))
-	parcel, keys, replyKeys := envelope.Seal(testBody), envelope.GetReplyKeys(), map[ReplyKey]bool{}
-	for middleRank, middle := range middles {
-		outer := unwrapAs(middleRank, middle, route.Label, parcel)
-		for exitRank, exit := range exits {
-			inner := unwrapAs(exitRank, exit, route.Label, outer.Content)
-			reply := inner.ReplyKey.Seal(inner.Content)
-			outer.ReplyKey.Mask(reply)
-			if body, _ := keys.Open(reply); !bytes.Equal(body, testBody) {
-				t.Fatalf("ranks %d and %d return %q", middleRank, exitRank, body)
-			}
-			replyKeys[outer.ReplyKey], replyKeys[inner.ReplyKey] = true, true
-		}
-		if unwrapAs((middleRank+1)%recipientCount, middle, route.Label, parcel).IsAuthentic {
-			t.Fatalf("rank %d opens the packet with another's wrap", middleRank)
-		}
-	}
-	if len(replyKeys) != 2*recipientCount {
-		t.Fatalf("%d reply keys are in use, expected one for each of %d mixes", len(replyKeys), 2*recipientCount)
-	}
-}
-
-// X25519 with a zero key gives zero, from which anybody could derive the pad.
-func TestWrapOfAMissingAlternativeRevealsNoSeed(t *testing.T) {
-	envelope := must(NewEnvelope(testRoute, rand.Reader))
-	layer, zero := &envelope.layers[0], new([keySize]byte)
-	if layer.wraps[0].xor(deriveRecipientKeys(zero, &layer.ephemeralKey, zero, testRoute.Label).pad) == layer.seed {
-		t.Fatal("the wrap is under a public pad")
-	}
-}
-
 func BenchmarkUnwrap(b *testing.B) {
 	for _, size := range []int{1, 8, 32} {
 		b.Run(fmt.Sprint(size), func(b *testing.B) {
@@ -223,7 +171,7 @@ func BenchmarkUnwrap(b *testing.B) {
 			for index := range layers {
 				layers[index] = &Layer{
 					Label:  testRoute.Label,
-					Packet: must(NewEnvelope(testRoute, rand.Reader)).Seal(testBody).GetPacket(),
+					Packet: must(NewEnvelope(testRoute, rand.Reader)).Seal(testBody),
 				}
 			}
 			for b.Loop() {
@@ -237,23 +185,5 @@ func BenchmarkUnwrap(b *testing.B) {
 func BenchmarkNewEnvelope(b *testing.B) {
 	for b.Loop() {
 		must(NewEnvelope(testRoute, rand.Reader))
-	}
-}
-
-// An alternative knows the seed, so it can seal the layer again under another label, which passes the replay filter.
-func TestLayerRewrittenForAnotherLabelHasAnotherReplyKey(t *testing.T) {
-	alternativeKey, route := generateKeyPair(), testRoute
-	route.Exit.AlternativeKeys[0] = alternativeKey.Public
-	envelope := must(NewEnvelope(route, rand.Reader))
-	inner := unwrapLayer(middleKey, route.Label, envelope.Seal(testBody)).Content
-	original, opened := unwrapLayer(exitKey, route.Label, inner), unwrapAs(1, alternativeKey, route.Label, inner)
-	for _, label := range []Label{route.Label, {Slot: route.Slot + 1, IsBatched: true}, {Slot: route.Slot}} {
-		rewritten := unwrapLayer(exitKey, label, envelope.layers[1].seal(label, opened.Instruction, opened.Content))
-		if !rewritten.IsAuthentic {
-			t.Fatalf("the layer with label %+v is not authentic", label)
-		}
-		if isEqual := rewritten.ReplyKey == original.ReplyKey; isEqual != (label == route.Label) {
-			t.Errorf("label %+v: equality with the reply key of label %+v is %t", label, route.Label, isEqual)
-		}
 	}
 }

@@ -6,8 +6,7 @@ import (
 	"golang.org/x/crypto/chacha20"
 )
 
-// ReplyKey is one mix's key for the reply to one packet. It is used once, so the nonce is zero. Each alternative has
-// its own.
+// ReplyKey is one mix's key for the reply to one packet. It is used once, so the nonce is zero.
 type ReplyKey [keySize]byte
 
 var zeroNonce [chacha20.NonceSize]byte
@@ -28,27 +27,18 @@ func (k *ReplyKey) Mask(reply []byte) {
 }
 
 // ReplyKeys is what a sender keeps until the reply arrives.
-type ReplyKeys struct{ middle, exit [recipientCount]ReplyKey }
+type ReplyKeys struct{ middle, exit ReplyKey }
 
 // Open returns the body of reply, or false if reply was altered or belongs to another envelope.
 // It does not modify reply.
 func (k *ReplyKeys) Open(reply []byte) (body []byte, ok bool) {
-	for _, middle := range k.middle {
-		sealed := bytes.Clone(reply)
-		middle.Mask(sealed)
-		if body, ok := k.OpenInner(sealed); ok {
-			return body, true
-		}
-	}
-	return nil, false
+	sealed := bytes.Clone(reply)
+	k.middle.Mask(sealed)
+	return k.OpenInner(sealed)
 }
 
 // OpenInner is Open for a reply that no middle has masked.
 func (k *ReplyKeys) OpenInner(reply []byte) (body []byte, ok bool) {
-	for _, exit := range k.exit {
-		if body, err := newAEAD((*[keySize]byte)(&exit)).Open(nil, zeroNonce[:], reply, nil); err == nil {
-			return body, true
-		}
-	}
-	return nil, false
+	body, err := newAEAD((*[keySize]byte)(&k.exit)).Open(nil, zeroNonce[:], reply, nil)
+	return body, err == nil
 }

@@ -5,16 +5,15 @@ import "github.com/bilvana/mixledger/internal/crypto/curve"
 // KeyPair is a mix key.
 type KeyPair struct{ Private, Public [32]byte }
 
-// Layer is one packet at one mix. The caller sets Label, Packet and Wrap, and UnwrapBatch sets the rest.
+// Layer is one packet at one mix. The caller sets Label and Packet, and UnwrapBatch sets the rest.
 type Layer struct {
 	Label  Label
 	Packet []byte
-	Wrap   Wrap
 
 	// IsAuthentic is false for a packet that was altered, is too short or was built for another key.
 	IsAuthentic bool
 	Instruction Instruction
-	// Content is the inner Parcel at a middle, and the body at an exit.
+	// Content is the inner packet at a middle, and the body at an exit.
 	Content  []byte
 	ReplyKey ReplyKey
 }
@@ -50,9 +49,8 @@ func (l *Layer) open(diffieHellman, recipientKey *[keySize]byte) {
 		return
 	}
 	ephemeralKey := (*[keySize]byte)(l.Packet)
-	keys := deriveRecipientKeys(diffieHellman, ephemeralKey, recipientKey, l.Label)
-	aead := newLayerAEAD(l.Wrap.xor(keys.pad), ephemeralKey)
-	plaintext, err := aead.Open(nil, zeroNonce[:], l.Packet[keySize:], l.Label.encode())
+	keys := deriveLayerKeys(diffieHellman, ephemeralKey, recipientKey, l.Label)
+	plaintext, err := newAEAD(&keys.packet).Open(nil, zeroNonce[:], l.Packet[keySize:], l.Label.encode())
 	if err == nil {
 		l.IsAuthentic, l.ReplyKey = true, keys.reply
 		l.Instruction, l.Content = DecodeInstruction([instructionSize]byte(plaintext)), plaintext[instructionSize:]

@@ -47,7 +47,9 @@ func BuildChange(roster *chain.Roster, options ChangeOptions) (change chain.Rost
 	}
 	if options.ParametersPath != "" {
 		change.Parameters = new(*roster.Parameters)
-		err = ReadJSONInto(options.ParametersPath, change.Parameters)
+		if err = ReadJSONInto(options.ParametersPath, change.Parameters); err == nil {
+			err = change.Parameters.CheckRetired(roster.Parameters)
+		}
 	}
 	if options.RolesPath != "" && err == nil {
 		change.Roles = new(chain.Roles)

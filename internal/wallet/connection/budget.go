@@ -77,7 +77,7 @@ func (c *Connection) computeBudget() int {
 	if current := c.entries.current; current != nil {
 		link, empty.Address = current.Link, current.endpoint.address
 	}
-	slotSize := (1 + c.getParameters().RedundantPaths) * phonelink.ComputeSlotSize(link, message.UplinkSize, empty.WireSize())
+	slotSize := phonelink.ComputeSlotSize(link, message.UplinkSize, empty.WireSize())
 	return budgetSlots * slotSize * budgetPercent / 100
 }
 

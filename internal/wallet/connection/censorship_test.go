@@ -125,9 +125,9 @@ func TestUnansweredRequestReachesFewExitsAndOneRecipientPerLayer(t *testing.T) {
 	phonenet.RunLayers(t, [...]int{1, 6, 6}, useShortDelays, func(t *testing.T, network *phonenet.Network) {
 		n, roster := &testNetwork{network, t, NewNetwork(network.Chain.Genesis, network.Chain.Scheme)}, network.Chain.Directory.Roster
 		requestCounts, coverCounts := map[uint16]int{}, map[uint16]int{} // by exit
-		unwrapOnce := func(layer int, label onion.Label, parcel onion.Parcel) (opened *onion.Layer) {
+		unwrapOnce := func(layer int, label onion.Label, packet []byte) (opened *onion.Layer) {
 			for _, id := range roster.Layer(layer) {
-				if result := n.unwrapLayer([]chain.ValidatorID{id}, label, parcel); result != nil && opened != nil {
+				if result := n.unwrapLayer([]chain.ValidatorID{id}, label, packet); result != nil && opened != nil {
 					t.Errorf("mix %d is the second that opens a packet of slot %d", id, label.Slot)
 				} else if result != nil {
 					opened = result

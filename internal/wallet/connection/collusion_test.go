@@ -11,8 +11,8 @@ import (
 	"github.com/bilvana/mixledger/internal/transport/phonelink"
 )
 
-// unwrapLayer returns nil unless the hop or an alternative is among colluders. The caller holds the network's mutex.
-func (n *testNetwork) unwrapLayer(colluders []chain.ValidatorID, label onion.Label, parcel onion.Parcel) *onion.Layer {
+// unwrapLayer returns nil unless the hop is among colluders. The caller holds the network's mutex.
+func (n *testNetwork) unwrapLayer(colluders []chain.ValidatorID, label onion.Label, packet []byte) *onion.Layer {
 	blocksIntoEpoch := n.Chain.Proof.Header.Height % n.Chain.Genesis.Parameters.MixKeyEpochBlocks
 	for _, id := range colluders {
 		keys, err := n.Validators[id].Ring.Update(n.Chain.Directory, id, blocksIntoEpoch)
@@ -20,12 +20,9 @@ func (n *testNetwork) unwrapLayer(colluders []chain.ValidatorID, label onion.Lab
 			n.t.Error(err)
 			return nil
 		}
-		for rank := range 1 + onion.AlternativeCount {
-			layer := &onion.Layer{Label: label, Packet: parcel.GetPacket(), Wrap: parcel.GetWrap(rank)}
-			onion.UnwrapBatch(&keys[0], []*onion.Layer{layer})
-			if layer.IsAuthentic {
-				return layer
-			}
+		layer := &onion.Layer{Label: label, Packet: packet}
+		if onion.UnwrapBatch(&keys[0], []*onion.Layer{layer}); layer.IsAuthentic {
+			return layer
 		}
 	}
 	return nil

@@ -83,7 +83,7 @@ func (c *Connection) drawGuardRoutes(packet *payloadPacket, number uint64) (rout
 	}
 	for _, path := range packet.envelope.paths {
 		drawn := path.Route
-		drawn.Exit = c.random.DrawHop(&view, drawn.Label, guard)
+		drawn.Exit = c.random.DrawHop(&view, guard)
 		routes = append(routes, drawn)
 	}
 	return routes, view.Roster.Members[guard].LinkKey

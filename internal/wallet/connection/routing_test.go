@@ -20,7 +20,7 @@ func TestRouteAvoidsCertifiedSuspectsForOneSlot(t *testing.T) {
 	}
 	usesSuspect := func(slot uint64) bool {
 		for range 100 {
-			if c.buildPath(c.getEnvelopeInputs(slot), true, freshExit).Route.Middle.Node == suspect {
+			if c.buildPath(c.getEnvelopeInputs(slot), true, new(route.ExitSelector)).Route.Middle.Node == suspect {
 				return true
 			}
 		}

@@ -303,7 +303,7 @@ func (c *Connection) advanceStream(
 	}
 	if current := c.entries.current; !sendAt.IsZero() {
 		inputs := c.getEnvelopeInputs(c.genesis.GetSlot(current.ToNetworkTime(now)))
-		if path := c.buildPath(inputs, false, freshExit); path != nil {
+		if path := c.buildPath(inputs, false, new(route.ExitSelector)); path != nil {
 			sent := outgoingOnion{path: path, kind: message.UplinkImmediate, body: message.EncodeBody(kind, nil)}
 			c.sendOnion(now, sent, now.Add(c.genesis.Parameters.BlockInterval/2))
 			c.usage.PacketsSent++

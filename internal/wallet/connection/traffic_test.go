@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/mixnet/mix"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
@@ -127,17 +126,13 @@ func TestLinkBudget(t *testing.T) {
 	}
 }
 
-func TestEachSlotHasOneFramePerPathAndProbe(t *testing.T) {
-	adjust := func(parameters *chain.Parameters) {
-		useShortDelays(parameters)
-		parameters.RedundantPaths = 1
-	}
-	runNetwork(t, 1, adjust, func(n *testNetwork) {
+func TestEachSlotHasOneFrameAndOnePerProbe(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone, mixer := n.connectPhone(0, lossless), n.Validators[0].Mixer
 		n.AdvanceToOffset(8 * time.Second)
 		for slot := range route.MaxProbeInterval {
 			phone.sendRequest()
-			expectedCount := mixer.GetStatistics().PayloadFrames + 2
+			expectedCount := mixer.GetStatistics().PayloadFrames + 1
 			phone.mutex.Lock()
 			if phone.schedule.next.hasProbe {
 				expectedCount++

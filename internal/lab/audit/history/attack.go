@@ -3,10 +3,8 @@ package history
 import (
 	"iter"
 	"math"
-	"slices"
 	"time"
 
-	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/lab/audit/posterior"
 )
 
@@ -107,17 +105,9 @@ func (e *episode) observePayment(a *attack, p *payment) {
 	}
 }
 
-// findOpenedLayers returns which layers of p the adversary can remove. Whoever holds a packet can show it to any of its
-// alternatives, without a trace. That is all that a mix could gain by choosing among them or by faking a failure.
+// findOpenedLayers returns which layers of p the adversary can remove.
 func (e *episode) findOpenedLayers(a *attack, p packet) (opensOuter, opensInner bool) {
-	runsRecipient := func(layer, number int, share float64, holdsPacket bool) bool {
-		if holdsPacket || a.SilencesMixes {
-			number = slices.Min(e.listRecipients(layer, number, p.slot))
-		}
-		return number < e.countMixes(share)
-	}
-	opensOuter = runsRecipient(chain.LayerMiddle, p.middle, a.MiddleShare, a.Entry)
-	return opensOuter, runsRecipient(chain.LayerExit, p.exit, a.ExitShare, opensOuter)
+	return p.middle < e.countMixes(a.MiddleShare), p.exit < e.countMixes(a.ExitShare)
 }
 
 // observeRepeatedMiddles uses that an entry sees which phones begin to repeat a middle, and so are paying.

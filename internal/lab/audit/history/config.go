@@ -97,8 +97,6 @@ type Condition struct {
 	// DeadMiddleSlots, or 2 if that is 0.
 	DeadMiddleShare float64 `json:"dead_middle_share,omitempty"`
 	DeadMiddleSlots int     `json:"dead_middle_slots,omitempty"`
-	// AreMiddlesDropping makes those middles answer pings, so that no packet is resent.
-	AreMiddlesDropping bool `json:"middles_dropping,omitempty"`
 	// Paths is a control unless it is PathsSelected.
 	Paths Paths `json:"paths,omitempty"`
 	// During every OutagePeriod-th payment, DeadEntryShare of the entries fail and their phones miss one slot.
@@ -106,8 +104,6 @@ type Condition struct {
 	DeadEntryShare float64 `json:"dead_entry_share,omitempty"`
 	// Streaming adds two earlier hand-offs, as format 1 had. It is a control: the product hands off once.
 	Streaming bool `json:"streaming,omitempty"`
-	// HasAlternatives sets chain.Parameters.AlternativeMixes.
-	HasAlternatives bool `json:"alternatives,omitempty"`
 	// OmitsMissingReplies leaves a phone without a frame if its reply is missing. It is a control: the product
 	// substitutes random bytes at the middle and at the entry.
 	OmitsMissingReplies bool `json:"omits_missing_replies,omitempty"`
@@ -162,8 +158,6 @@ type Adversary struct {
 	// ExitShare and MiddleShare are the shares of those layers that it runs.
 	ExitShare   float64 `json:"exit_share,omitempty"`
 	MiddleShare float64 `json:"middle_share,omitempty"`
-	// SilencesMixes means that it can make any honest mix seem dead, and so have packets resent to its own alternatives.
-	SilencesMixes bool `json:"silences_mixes,omitempty"`
 	// Entry means that it runs entry 0.
 	Entry bool `json:"entry,omitempty"`
 }

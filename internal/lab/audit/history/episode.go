@@ -30,8 +30,6 @@ const (
 	// meshTransit is the mean time on the links from the entry to the exit.
 	meshTransit = 120 * time.Millisecond
 	noBlock     = math.MaxInt
-	// Entries find a middle that was dead at the boundary resendOffset after it, and its wave leaves waveTime later.
-	resendOffset, waveTime = 700 * time.Millisecond, 160 * time.Millisecond
 )
 
 var homeProfile, _ = netem.LookupProfile("home") // The profile is built in.
@@ -135,39 +133,12 @@ func (e *episode) routePacket(phone, slot int, arrival time.Duration) packet {
 	p.middleDeparture = p.middleArrival + drawn.Middle.Delay
 	p.exitArrival = p.middleDeparture + e.drawTransit()
 	p.ready = p.exitArrival + drawn.Exit.Delay
-	return e.failOver(p)
+	return e.decideDelivery(p)
 }
 
-// listRecipients returns the mix of layer with the given number, followed by its alternatives.
-func (e *episode) listRecipients(layer, number, slot int) []int {
-	recipients := []int{number}
-	if e.Schedule != chain.ScheduleSlotted {
-		return recipients
-	}
-	id := chain.ValidatorID(number*chain.LayerCount + layer - 1)
-	for _, alternative := range route.ListAlternatives(e.view.Roster, id, uint64(e.index*maxPackets+slot)) {
-		recipients = append(recipients, int(alternative)/chain.LayerCount)
-	}
-	return recipients
-}
-
-// failOver decides whether p is delivered. A packet for a dead middle leaves its first live alternative in a wave.
-func (e *episode) failOver(p packet) packet {
+// decideDelivery returns p with isDelivered set.
+func (e *episode) decideDelivery(p packet) packet {
 	p.isDelivered = p.isForwarded && !e.isMiddleDead(p.middle, p.slot)
-	if !p.isForwarded || p.isDelivered || e.Condition.AreMiddlesDropping {
-		return p
-	}
-	for _, middle := range e.listRecipients(chain.LayerMiddle, p.middle, p.slot) {
-		if !e.isMiddleDead(middle, p.slot) {
-			resentAt := e.getSlotStart(p.slot) + resendOffset
-			p.middle, p.isDelivered = middle, true
-			p.middleArrival, p.middleDeparture = resentAt+e.drawTransit(), resentAt+waveTime
-			p.middleArrival = min(p.middleArrival, p.middleDeparture-time.Millisecond)
-			p.exitArrival = p.middleDeparture + e.drawTransit()
-			p.ready = p.exitArrival
-			break
-		}
-	}
 	return p
 }
 
@@ -175,10 +146,10 @@ func (e *episode) failOver(p packet) packet {
 func (e *episode) choosePath(p *payment, exits *route.ExitSelector, fresh packet) packet {
 	switch paths := e.Condition.Paths; {
 	case paths == PathsSelected:
-		fresh.exit = int(exits.SelectExit(0, &e.view, e.random.Rand)) / chain.LayerCount
+		fresh.exit = int(exits.SelectExit(&e.view, e.random.Rand)) / chain.LayerCount
 	case paths == PathsFixedPerPayment && len(p.realPackets) > 0:
 		fresh.middle, fresh.exit = p.realPackets[0].middle, p.realPackets[0].exit
-		fresh = e.failOver(fresh)
+		fresh = e.decideDelivery(fresh)
 	}
 	if s := e.slots[fresh.slot]; s != nil {
 		s.attacked[p.phone] = fresh

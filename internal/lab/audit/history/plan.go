@@ -124,7 +124,6 @@ func ListExperiments() (experiments []Experiment) {
 		newReplyDropExperiment(0.1, 0, ""),
 	)
 	experiments = append(experiments, listOutageExperiments()...)
-	experiments = append(experiments, listFailoverExperiments()...)
 	for paths := range pathsCount {
 		name := "paths: " + paths.String()
 		withholdingColluder := passiveColluder
@@ -146,11 +145,10 @@ func ListExperiments() (experiments []Experiment) {
 		add(
 			chain.ScheduleSlotted,
 			Condition{
-				Name:               name + ", dropping middles",
-				Paths:              paths,
-				DeadMiddleShare:    0.1,
-				DeadMiddleSlots:    10,
-				AreMiddlesDropping: true,
+				Name:            name + ", dropping middles",
+				Paths:           paths,
+				DeadMiddleShare: 0.1,
+				DeadMiddleSlots: 10,
 			},
 			Experiment{Adversaries: []Adversary{linkObserver}},
 		)
@@ -180,26 +178,5 @@ func ListExperiments() (experiments []Experiment) {
 			Threat{OfflineShare: 0.4, CohortSize: 1000, CohortAbsence: 0.001},
 		),
 	)
-	return experiments
-}
-
-// listFailoverExperiments compares onions with and without alternative mixes.
-func listFailoverExperiments() (experiments []Experiment) {
-	silencer := newMixOperator(0.3, ", silencing honest ones")
-	silencer.SilencesMixes = true
-	colluder := Adversary{
-		Name: "the phone's entry with 10% of the mixes", Ledger: true, Entry: true, ExitShare: 0.1, MiddleShare: 0.1,
-	}
-	for _, condition := range []Condition{{Name: "alternative mixes", HasAlternatives: true}, {Name: "no alternative mixes"}} {
-		experiments = append(experiments,
-			Experiment{
-				Schedule: chain.ScheduleSlotted, Condition: condition,
-				Adversaries: []Adversary{newMixOperator(0.1, ""), newMixOperator(0.3, ""), silencer},
-			},
-			Experiment{
-				Schedule: chain.ScheduleSlotted, Condition: condition,
-				Threat: Threat{MaliciousEntry: true}, Adversaries: []Adversary{colluder},
-			})
-	}
 	return experiments
 }

@@ -140,7 +140,6 @@ func newSimulation(scale Scale, experiment Experiment, links []LinkResult) (*sim
 		isOwner: make([]bool, scale.Phones), packets: make([]packet, scale.Phones), events: make([][]uint64, scale.LayerSize),
 	}
 	sim.parameters = &sim.genesis.Parameters
-	sim.parameters.AlternativeMixes = experiment.Condition.HasAlternatives
 	if delay := experiment.Condition.MeanHopDelay; delay != 0 {
 		sim.parameters.HandoffOffset = meshTransit + time.Duration(sim.toHopDelays(sim.parameters.HandoffOffset-meshTransit)*float64(delay))
 		sim.parameters.MeanHopDelay = delay

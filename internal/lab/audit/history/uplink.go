@@ -89,7 +89,7 @@ func measureLink(profileName string, loss Loss, frameCount int, seed uint64, cre
 		return result, err
 	}
 	parameters := chain.GetDefaultParameters(chain.ScheduleSlotted)
-	frame := message.Uplink{Kind: message.UplinkPayload, Packet: make([]byte, message.ParcelSize)}.Encode()
+	frame := message.Uplink{Kind: message.UplinkPayload, Packet: make([]byte, message.OuterPacketSize)}.Encode()
 	var extension route.LeadExtension
 	for index := -warmupFrames; index < frameCount; index++ {
 		boundary := time.Duration(index+warmupFrames+1) * parameters.BlockInterval

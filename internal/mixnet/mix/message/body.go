@@ -17,9 +17,7 @@ const (
 
 	// InnerPacketSize is the size of a packet from a middle, and OuterPacketSize that of one to a middle.
 	InnerPacketSize = 1 + MaxRequestSize + onion.LayerOverhead
-	OuterPacketSize = InnerPacketSize + onion.WrapsSize + onion.LayerOverhead
-	// ParcelSize is the size of what a sender gives the entry.
-	ParcelSize = OuterPacketSize + onion.WrapsSize
+	OuterPacketSize = InnerPacketSize + onion.LayerOverhead
 	// ReplySize is the size of a reply on every link.
 	ReplySize = AnswerSize + onion.ReplyOverhead
 )

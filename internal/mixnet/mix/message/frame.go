@@ -20,7 +20,7 @@ const (
 )
 
 // UplinkSize is the size of a frame with a packet.
-const UplinkSize = 1 + chain.DirectoryRequestSize + 4 + 1 + 1 + 4 + 4 + ParcelSize
+const UplinkSize = 1 + chain.DirectoryRequestSize + 4 + 1 + 1 + 4 + 4 + OuterPacketSize
 
 // Uplink is a frame from a phone.
 type Uplink struct {
@@ -35,7 +35,7 @@ type Uplink struct {
 	Tag         uint8 // returns with the reply
 	Slot        uint32
 	Instruction onion.Instruction
-	Packet      onion.Parcel
+	Packet      []byte
 }
 
 // Encode returns the frame.
@@ -58,7 +58,7 @@ func DecodeUplink(frame []byte) (Uplink, error) {
 		var instruction [4]byte
 		uplink.Tag, uplink.Slot = reader.Uint8(), reader.Uint32()
 		reader.Fill(instruction[:])
-		uplink.Instruction, uplink.Packet = onion.DecodeInstruction(instruction), reader.Bytes(ParcelSize)
+		uplink.Instruction, uplink.Packet = onion.DecodeInstruction(instruction), reader.Bytes(OuterPacketSize)
 	case UplinkDirectory:
 	default:
 		reader.Fail("unknown uplink kind %d", uplink.Kind)

@@ -23,11 +23,9 @@ func TestCompactProofRestoresTheHeader(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	reply := make([]byte, ReplySize)
-	f.Add(Uplink{Kind: UplinkPayload, Tag: 3, Slot: 5, Packet: make([]byte, ParcelSize)}.Encode())
+	f.Add(Uplink{Kind: UplinkPayload, Tag: 3, Slot: 5, Packet: make([]byte, OuterPacketSize)}.Encode())
 	f.Add(Uplink{Kind: UplinkDirectory}.Encode())
 	f.Add(Downlink{Proof: new(chain.BlockProof), Reply: reply, Suspicion: new(suspicion.Certificate)}.Encode())
-	f.Add(Resend{Slot: 5, Failed: 4, Items: []WrappedPacket{{Packet: make([]byte, InnerPacketSize)}}}.Encode())
-	f.Add(ResendReplies{Slot: 5, Items: [][]byte{make([]byte, ReplySize)}}.Encode())
 	f.Add(Packet{Data: make([]byte, InnerPacketSize)}.Encode())
 	f.Add(Replies{MessageCount: 1, Items: []Reply{{7, reply}}}.Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -21,20 +21,21 @@ const HaltSlots = 3
 // random half of the other packets. The entry can recognise neither, so each reply that it releases ends the payment
 // with probability 1/2 or more, and the number of exits that see it does not depend on how many replies are withheld.
 type ExitSelector struct {
-	// exits holds the exit of each path of the latest packet that was no check.
-	exits           []chain.ValidatorID
+	// exit is that of the latest packet that was no check, if hasExit.
+	exit            chain.ValidatorID
+	hasExit         bool
 	unansweredCount int
 	hasCoverReply   bool
 }
 
-// IsPinned reports whether the next packet keeps the exits of the previous one, or is a check.
+// IsPinned reports whether the next packet keeps the exit of the previous one, or is a check.
 func (s *ExitSelector) IsPinned() bool { return s.unansweredCount >= MaxFreshExits && !s.hasCoverReply }
 
 // BeginPacket precedes each payload packet, and reports whether it is a check, which is cover on a fresh route. That
 // needs mayCheck.
 func (s *ExitSelector) BeginPacket(mayCheck bool, random *rand.Rand) (isCheck bool) {
 	if !s.IsPinned() {
-		s.exits, s.hasCoverReply = s.exits[:0], false
+		s.hasExit, s.hasCoverReply = false, false
 	} else if mayCheck && random.IntN(2) == 0 {
 		return true
 	}
@@ -42,20 +43,16 @@ func (s *ExitSelector) BeginPacket(mayCheck bool, random *rand.Rand) (isCheck bo
 	return false
 }
 
-// SelectExit returns the exit for the path with pathIndex of a packet that is no check. Paths are selected in order.
-func (s *ExitSelector) SelectExit(pathIndex int, view *chain.View, random *rand.Rand) chain.ValidatorID {
-	if pathIndex < len(s.exits) {
-		exit, mixes := s.exits[pathIndex], view.ListMixes()
-		if mixes.Has(exit) && slices.Contains(view.Roster.Layer(chain.LayerExit), exit) {
-			return exit
-		}
+// SelectExit returns the exit of a packet that is no check.
+func (s *ExitSelector) SelectExit(view *chain.View, random *rand.Rand) chain.ValidatorID {
+	if mixes := view.ListMixes(); !s.hasExit || !mixes.Has(s.exit) || !slices.Contains(view.Roster.Layer(chain.LayerExit), s.exit) {
+		s.exit, s.hasExit = view.DrawMix(chain.LayerExit, random), true
 	}
-	s.exits = append(s.exits[:pathIndex], view.DrawMix(chain.LayerExit, random))
-	return s.exits[pathIndex]
+	return s.exit
 }
 
-// DiscardExit makes SelectExit draw the exit for pathIndex again.
-func (s *ExitSelector) DiscardExit(pathIndex int) { s.exits = s.exits[:pathIndex] }
+// DiscardExit makes SelectExit draw again.
+func (s *ExitSelector) DiscardExit() { s.hasExit = false }
 
 // RecordReply notes a reply whose slot's header has arrived too. isAlwaysCover is set for a probe or a check.
 func (s *ExitSelector) RecordReply(isAlwaysCover bool) {

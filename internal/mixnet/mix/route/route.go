@@ -46,18 +46,12 @@ func (s *Source) DrawRoute(view *chain.View, label onion.Label) onion.Route {
 // DrawDelays returns the route through middle and exit, with an independent exponential delay at each of
 // the three hops.
 func (s *Source) DrawDelays(view *chain.View, label onion.Label, middle, exit chain.ValidatorID) onion.Route {
-	return onion.Route{Label: label, EntryDelay: s.drawDelay(view), Middle: s.DrawHop(view, label, middle), Exit: s.DrawHop(view, label, exit)}
+	return onion.Route{Label: label, EntryDelay: s.drawDelay(view), Middle: s.DrawHop(view, middle), Exit: s.DrawHop(view, exit)}
 }
 
-// DrawHop returns the hop of a route with label through the mix with id.
-func (s *Source) DrawHop(view *chain.View, label onion.Label, id chain.ValidatorID) onion.Hop {
-	hop := onion.Hop{Node: uint16(id), PublicKey: view.GetMixKey(id), Delay: s.drawDelay(view)}
-	if label.IsBatched {
-		for rank, alternative := range ListAlternatives(view.Roster, id, uint64(label.Slot)) {
-			hop.AlternativeKeys[rank] = view.GetMixKey(alternative)
-		}
-	}
-	return hop
+// DrawHop returns the hop through the mix with id.
+func (s *Source) DrawHop(view *chain.View, id chain.ValidatorID) onion.Hop {
+	return onion.Hop{Node: uint16(id), PublicKey: view.GetMixKey(id), Delay: s.drawDelay(view)}
 }
 
 func (s *Source) drawDelay(view *chain.View) time.Duration {
