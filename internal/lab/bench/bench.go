@@ -57,7 +57,7 @@ func runSoleHost(ctx context.Context, s *scenario.Scenario, options host.Options
 		return nil, err
 	}
 	options.Name, options.DataDirectory = local.Name, filepath.Join(workDirectory, "data")
-	options.Start = time.Now().Add(devnet.EstimateStartupTime(s.Validators.Count)).Truncate(time.Millisecond)
+	options.Start = time.Now().Add(p.Network.EstimateStartupTime(s.Validators.Count)).Truncate(time.Millisecond)
 	if err := host.Run(ctx, p, options); err != nil {
 		return nil, err
 	}

@@ -90,7 +90,7 @@ func startBarrier(ctx context.Context, p *plan.Plan, address, token, resultDirec
 	config := barrier.Config{Token: token, BlockInterval: p.Network.GetParameters().BlockInterval, PlanDirectory: p.Directory, ResultDirectory: resultDirectory}
 	for _, planned := range p.Hosts {
 		config.HostNames = append(config.HostNames, planned.Name)
-		config.StartupTime = max(config.StartupTime, remoteStartupTime+devnet.EstimateStartupTime(len(planned.Validators)))
+		config.StartupTime = max(config.StartupTime, remoteStartupTime+p.Network.EstimateStartupTime(len(planned.Validators)))
 	}
 	if _, port, _ := net.SplitHostPort(address); !devnet.IsLoopback(address) {
 		address = ":" + port

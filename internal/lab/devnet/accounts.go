@@ -2,8 +2,10 @@ package devnet
 
 import (
 	"encoding/binary"
+	"math/rand/v2"
 
 	"github.com/bilvana/mixledger/client"
+	"github.com/bilvana/mixledger/internal/base/parallel"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
@@ -30,13 +32,22 @@ func (n *Network) IssueCredentials(account uint32) (credentials client.Credentia
 // GetAllocation returns the opening accounts. The first call derives their public keys.
 func (n *Network) GetAllocation() ledger.Allocation { return n.getAllocation() }
 
+func (n *Network) countAccounts() int { return n.manifest.AccountCount + n.manifest.IdleAccountCount }
+
 func (n *Network) deriveAllocation() ledger.Allocation {
-	allocation := make(ledger.Allocation, n.manifest.AccountCount)
-	_ = RunParallel(len(allocation), func(account int) error {
-		credentials := n.deriveCredentials(uint32(account))
-		allocation[account].Key = credentials.GetAccountPublicKey()
-		allocation[account].Balance = n.manifest.InitialBalance
-		return nil
+	allocation := make(ledger.Allocation, n.countAccounts())
+	parallel.RunRanges(n.manifest.AccountCount, 256, func(start, end int) {
+		for account := start; account < end; account++ {
+			credentials := n.deriveCredentials(uint32(account))
+			allocation[account].Key = credentials.GetAccountPublicKey()
+		}
 	})
+	// An idle account never signs, so its key is random bytes, which cost a thousandth of a key pair.
+	idleKeys := rand.NewChaCha8(chain.ComputeHash("devnet idle keys", n.manifest.AccountSecret[:]))
+	for account := range allocation {
+		if allocation[account].Balance = n.manifest.InitialBalance; account >= n.manifest.AccountCount {
+			_, _ = idleKeys.Read(allocation[account].Key[:]) // never fails
+		}
+	}
 	return allocation
 }

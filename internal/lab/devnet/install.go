@@ -43,8 +43,10 @@ type Cluster struct {
 }
 
 // EstimateStartupTime returns about how long this machine takes to install and start validatorCount validators.
-func EstimateStartupTime(validatorCount int) time.Duration {
-	return time.Second + time.Duration(validatorCount)*500*time.Millisecond/time.Duration(runtime.NumCPU())
+func (n *Network) EstimateStartupTime(validatorCount int) time.Duration {
+	// Each validator copies the allocation and builds its state, partly on one thread.
+	stateTime := time.Duration(n.countAccounts()) * 3 * time.Microsecond
+	return time.Second + stateTime + time.Duration(validatorCount)*(500*time.Millisecond+stateTime)/time.Duration(runtime.NumCPU())
 }
 
 // Install sets up node directories without starting them. It keeps the data of validators that were

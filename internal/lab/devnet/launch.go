@@ -53,7 +53,7 @@ func Launch(ctx context.Context, options LaunchOptions) (*Cluster, error) {
 // Run installs every validator in the network's own directory and starts them. A network that ran
 // there before continues its chain.
 func (n *Network) Run(executable string) (*Cluster, error) {
-	start := time.Now().Add(EstimateStartupTime(len(n.manifest.Template.Members)))
+	start := time.Now().Add(n.EstimateStartupTime(len(n.manifest.Template.Members)))
 	if previous, err := chain.LoadGenesis(filepath.Join(n.directory, node.GenesisFile)); err == nil {
 		start = previous.Time
 	}

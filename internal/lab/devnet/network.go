@@ -38,19 +38,22 @@ type Spec struct {
 	// Stakes holds each validator's stake. If it is nil, each has 1.
 	Stakes []uint64
 	// UplinksMbit holds each validator's upload rate. If it is nil, each has the default.
-	UplinksMbit    []float64
-	AccountCount   int
-	InitialBalance uint64
-	Parameters     chain.Parameters
+	UplinksMbit  []float64
+	AccountCount int
+	// IdleAccountCount accounts follow the others. Nobody has their private keys.
+	IdleAccountCount int
+	InitialBalance   uint64
+	Parameters       chain.Parameters
 }
 
 type manifest struct {
-	Format         int            `json:"format"`
-	AccountSecret  chain.Key      `json:"account_secret"`
-	AccountCount   int            `json:"account_count"`
-	InitialBalance uint64         `json:"initial_balance"`
-	TokenIssuer    []byte         `json:"token_issuer"`
-	Template       *chain.Genesis `json:"genesis_template"`
+	Format           int            `json:"format"`
+	AccountSecret    chain.Key      `json:"account_secret"`
+	AccountCount     int            `json:"account_count"`
+	IdleAccountCount int            `json:"idle_account_count,omitempty"`
+	InitialBalance   uint64         `json:"initial_balance"`
+	TokenIssuer      []byte         `json:"token_issuer"`
+	Template         *chain.Genesis `json:"genesis_template"`
 }
 
 // Network is a created network that has no start time yet.
@@ -67,7 +70,7 @@ func Create(directory string, spec Spec) (*Network, error) {
 		return nil, err
 	}
 	n := &Network{directory: directory, manifest: manifest{
-		Format: manifestFormat, AccountCount: spec.AccountCount, InitialBalance: spec.InitialBalance,
+		Format: manifestFormat, AccountCount: spec.AccountCount, IdleAccountCount: spec.IdleAccountCount, InitialBalance: spec.InitialBalance,
 		Template: &chain.Genesis{
 			Format: chain.GenesisFormat, Name: "devnet", Currency: chain.Currency{Code: "XTS", Decimals: 2},
 			Parameters: spec.Parameters, Members: make([]chain.Member, len(spec.Addresses)),

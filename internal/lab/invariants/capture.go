@@ -54,7 +54,7 @@ func findWindow(timeMs int64) int64 {
 
 // readCapture reads the whole windows before the last payment was offered. Every phone runs until then.
 func readCapture(r *evidence) (*capture, error) {
-	windowCount, phoneCount := int64(0), len(r.Balances)
+	windowCount, phoneCount := int64(0), r.scenario.Phones.Count
 	for _, p := range r.Payments {
 		windowCount = max(windowCount, findWindow(p.OfferedMs))
 	}

@@ -53,8 +53,8 @@ func readEvidence(directory string) (*evidence, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(r.Balances) != s.Phones.Count {
-		return nil, fmt.Errorf("%s has %d balances, expected %d", record.BalancesFile, len(r.Balances), s.Phones.Count)
+	if len(r.Balances) != s.Phones.CountAccounts() {
+		return nil, fmt.Errorf("%s has %d balances, expected %d", record.BalancesFile, len(r.Balances), s.Phones.CountAccounts())
 	}
 	for _, row := range timeline {
 		r.blockTimes = append(r.blockTimes, row.Blocks...)
@@ -76,7 +76,7 @@ func (r *evidence) validate() error {
 	}
 	accountCount := uint32(len(r.Balances))
 	for index, p := range r.Payments {
-		if max(p.Sender, p.Recipient, p.GetSendingPhone()) >= accountCount || p.OfferedMs < 0 {
+		if int(max(p.Sender, p.GetSendingPhone())) >= r.scenario.Phones.Count || p.Recipient >= accountCount || p.OfferedMs < 0 {
 			return fmt.Errorf("payments.jsonl, line %d: %v has an unknown account or a negative time", index+1, p)
 		}
 		if isValid := isOutcome(p.Status) && p.FinalMs != nil || p.Status == record.StatusUnconfirmed && p.FinalMs == nil; !isValid {

@@ -41,7 +41,7 @@ func checkTraffic(r *evidence, report *Report) error {
 
 // groupPhonesByLink puts the phones that never paid in a group of their own: the record does not give their link.
 func groupPhonesByLink(r *evidence) map[string][]int {
-	links := slices.Repeat([]string{"never paid"}, len(r.Balances))
+	links := slices.Repeat([]string{"never paid"}, r.scenario.Phones.Count)
 	for _, p := range r.Payments {
 		links[p.Sender] = p.Link
 	}

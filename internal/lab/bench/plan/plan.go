@@ -78,6 +78,7 @@ func Prepare(directory string, s *scenario.Scenario, options Options) (*Plan, er
 	}
 	p.IdleBlocks = cmp.Or(p.IdleBlocks, slottedIdleBlocks)
 	spec := devnet.Spec{Stakes: workload.DrawStakes(s), AccountCount: s.Phones.Count, InitialBalance: s.Phones.InitialBalance, Parameters: parameters}
+	spec.IdleAccountCount = s.Phones.IdleAccountCount
 	for _, link := range workload.DrawValidatorLinks(s) {
 		profile, _ := netem.LookupProfile(link) // The scenario is validated.
 		spec.UplinksMbit = append(spec.UplinksMbit, float64(profile.UpBitsPerSecond)/1e6)
@@ -155,5 +156,5 @@ func (p *Plan) ComputeScheduleEnd() time.Duration {
 
 // BuildExpectations returns what the checker needs to know of s.
 func BuildExpectations(s *scenario.Scenario) check.Expectations {
-	return check.Expectations{AccountCount: s.Phones.Count, InitialBalance: s.Phones.InitialBalance}
+	return check.Expectations{AccountCount: s.Phones.CountAccounts(), InitialBalance: s.Phones.InitialBalance}
 }

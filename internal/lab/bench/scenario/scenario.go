@@ -52,6 +52,8 @@ type Validators struct {
 // Phones describes the phone population. Phone i owns account i.
 type Phones struct {
 	Count int `toml:"count"`
+	// IdleAccountCount funded accounts follow the phones' and have no phone.
+	IdleAccountCount int `toml:"idle_accounts,omitempty"`
 	// Links maps a link profile to its share of the phones.
 	Links          map[string]float64 `toml:"links"`
 	InitialBalance uint64             `toml:"initial_balance"`
@@ -65,6 +67,9 @@ type Phones struct {
 	// MeanQueryInterval is the mean time between one phone's balance checks, or 0 for none.
 	MeanQueryInterval Seconds `toml:"mean_query_interval_s"`
 }
+
+// CountAccounts returns the number of accounts at genesis.
+func (p Phones) CountAccounts() int { return p.Count + p.IdleAccountCount }
 
 // HasChurn reports whether phones go offline during the run.
 func (p Phones) HasChurn() bool { return p.MeanOnline > 0 && p.MeanOffline > 0 }

@@ -55,6 +55,8 @@ func TestParseNamesTheInvalidKey(t *testing.T) {
 		{"count = 10", "count = 10\nloss_burst_ms = -1", "phones.loss_burst_ms"},
 		{"count = 10", "count = 10\nstore_commit_ms = -1", "phones.store_commit_ms"},
 		{"count = 10", "count = 10\nmean_query_interval_s = -1", "phones.mean_query_interval_s"},
+		{"count = 10", "count = 10\nidle_accounts = -1", "phones.idle_accounts"},
+		{"count = 10", "count = 10\nidle_accounts = 2097143", "phones.idle_accounts"},
 		{"count = 10", "count = -1", "phones.count"},
 		{"2g = 0.5", "5g = 0.5", "5g"},
 		{"2g = 0.5", "2g = 0.2", "sum to 0.7"},

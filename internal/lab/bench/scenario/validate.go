@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/bilvana/mixledger/internal/lab/netem"
+	"github.com/bilvana/mixledger/internal/ledger"
 )
 
 // LayerCount is the number of mix layers.
@@ -16,7 +17,6 @@ const LayerCount = 3
 // Bounds that keep a mistyped scenario from exhausting memory.
 const (
 	maxValidators = 1024
-	maxPhones     = 1 << 22
 	maxPayments   = 1e8
 	maxListRows   = 10_000
 	maxZipf       = 10
@@ -73,9 +73,10 @@ func (v *validation) requireOneOf(key, value string, allowed []string) {
 }
 
 func (v *validation) checkPhones(phones Phones) {
-	v.requireRange("phones.count", float64(phones.Count), 2, maxPhones)
-	v.require(phones.InitialBalance <= math.MaxInt64/uint64(max(phones.Count, 1)),
-		"phones.initial_balance %d times phones.count %d overflows 63 bits", phones.InitialBalance, phones.Count)
+	v.requireRange("phones.count", float64(phones.Count), 2, ledger.MaxAccounts)
+	v.requireRange("phones.idle_accounts", float64(phones.IdleAccountCount), 0, float64(max(ledger.MaxAccounts-phones.Count, 0)))
+	v.require(phones.InitialBalance <= math.MaxInt64/uint64(max(phones.CountAccounts(), 1)),
+		"phones.initial_balance %d times %d accounts overflows 63 bits", phones.InitialBalance, phones.CountAccounts())
 	v.requireRange("phones.mean_online_s", float64(phones.MeanOnline), 0, maxSeconds)
 	v.requireRange("phones.mean_offline_s", float64(phones.MeanOffline), 0, maxSeconds)
 	v.requireRange("phones.clock_skew_s", float64(phones.ClockSkew), 0, 100*maxSeconds)

@@ -35,10 +35,10 @@ func Build(s *scenario.Scenario, includeSender func(sender uint32) bool) (*Workl
 		includeSender = func(uint32) bool { return true }
 	}
 	if s.Trace != "" {
-		return loadTrace(s.Trace, s.Phones.Count, includeSender)
+		return loadTrace(s.Trace, s.Phones, includeSender)
 	}
 	senderRanks := newStream(s.Seed, "sender ranks", 0).Perm(s.Phones.Count)
-	recipientRanks := newStream(s.Seed, "recipient ranks", 0).Perm(s.Phones.Count)
+	recipientRanks := newStream(s.Seed, "recipient ranks", 0).Perm(s.Phones.CountAccounts())
 	w := &Workload{}
 	for i, phase := range s.Phases {
 		senders, recipients := newZipf(senderRanks, phase.SenderZipf), newZipf(recipientRanks, phase.RecipientZipf)

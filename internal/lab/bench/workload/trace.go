@@ -13,11 +13,13 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/bilvana/mixledger/internal/lab/bench/scenario"
 )
 
 var traceColumns = []string{"time_ms", "sender", "recipient", "amount"}
 
-func loadTrace(path string, phoneCount int, includeSender func(uint32) bool) (*Workload, error) {
+func loadTrace(path string, phones scenario.Phones, includeSender func(uint32) bool) (*Workload, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, fmt.Errorf("open trace: %w", err)
@@ -29,7 +31,7 @@ func loadTrace(path string, phoneCount int, includeSender func(uint32) bool) (*W
 			return nil, fmt.Errorf("trace %s: %w", path, err)
 		}
 	}
-	w, err := readTrace(source, phoneCount, includeSender)
+	w, err := readTrace(source, phones, includeSender)
 	if err != nil {
 		return nil, fmt.Errorf("trace %s: %w", path, err)
 	}
@@ -37,7 +39,7 @@ func loadTrace(path string, phoneCount int, includeSender func(uint32) bool) (*W
 }
 
 // readTrace accepts rows in any order. Rows of one list keep their order in the file.
-func readTrace(source io.Reader, phoneCount int, includeSender func(uint32) bool) (*Workload, error) {
+func readTrace(source io.Reader, phones scenario.Phones, includeSender func(uint32) bool) (*Workload, error) {
 	reader := csv.NewReader(source)
 	reader.ReuseRecord = true
 	header, err := reader.Read()
@@ -58,7 +60,7 @@ func readTrace(source io.Reader, phoneCount int, includeSender func(uint32) bool
 		if err != nil {
 			return nil, err
 		}
-		payment, err := parseTraceRow(row, phoneCount)
+		payment, err := parseTraceRow(row, phones)
 		if err != nil {
 			line, _ := reader.FieldPos(0)
 			return nil, fmt.Errorf("line %d: %w", line, err)
@@ -70,10 +72,9 @@ func readTrace(source io.Reader, phoneCount int, includeSender func(uint32) bool
 	}
 }
 
-func parseTraceRow(row []string, phoneCount int) (Payment, error) {
-	lastAccount := uint64(phoneCount - 1)
+func parseTraceRow(row []string, phones scenario.Phones) (Payment, error) {
 	minimums := [4]uint64{0, 0, 0, 1}
-	maximums := [4]uint64{math.MaxUint32, lastAccount, lastAccount, math.MaxInt64}
+	maximums := [4]uint64{math.MaxUint32, uint64(phones.Count - 1), uint64(phones.CountAccounts() - 1), math.MaxInt64}
 	var values [4]uint64
 	for i, field := range row {
 		value, err := strconv.ParseUint(strings.TrimSpace(field), 10, 64)

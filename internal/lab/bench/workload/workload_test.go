@@ -38,6 +38,32 @@ func requireNear(t *testing.T, name string, actual, expected float64) {
 	}
 }
 
+func TestIdleAccountsReceiveAndNeverSend(t *testing.T) {
+	s := buildScenario()
+	s.Phones.IdleAccountCount = 300
+	w, err := Build(s, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var uniformCount, idleCount float64
+	for _, p := range w.Payments {
+		if p.Sender >= 100 || p.Recipient >= 400 {
+			t.Fatalf("invalid payment %+v", p)
+		}
+		if p.OfferedMs >= 50_000 {
+			if uniformCount++; p.Recipient >= 100 {
+				idleCount++
+			}
+		}
+	}
+	requireNear(t, "share of idle recipients", idleCount/uniformCount, 0.75)
+	for row, isValid := range map[string]bool{"0,99,399,1": true, "0,100,1,1": false, "0,1,400,1": false} {
+		if _, err := readTrace(strings.NewReader(traceHeader+row), s.Phones, includeAll); (err == nil) != isValid {
+			t.Errorf("trace row %q gave error %v, expected validity %v", row, err, isValid)
+		}
+	}
+}
+
 func TestGeneratedPaymentsFollowThePhases(t *testing.T) {
 	var previousMs int64
 	var phaseCounts [2]float64
@@ -77,7 +103,7 @@ const traceHeader = "time_ms,sender,recipient,amount\n"
 func includeAll(uint32) bool { return true }
 
 func TestTraceGroupsRowsIntoLists(t *testing.T) {
-	w, err := readTrace(strings.NewReader("\ufeff"+traceHeader+"9,1,3,30\n5,2,1,7\n9,0,1,1\n9, 1,2,20\n"), 4, includeAll)
+	w, err := readTrace(strings.NewReader("\ufeff"+traceHeader+"9,1,3,30\n5,2,1,7\n9,0,1,1\n9, 1,2,20\n"), scenario.Phones{Count: 4}, includeAll)
 	expected := []Payment{{5, 7, 2, 1, 1, false}, {9, 1, 0, 1, 1, false}, {9, 30, 1, 3, 2, false}, {9, 20, 1, 2, 2, false}}
 	if err != nil || !slices.Equal(w.Payments, expected) || w.Duration != 9*time.Millisecond {
 		t.Errorf("readTrace returned %+v, %v; expected %+v", w, err, expected)
@@ -92,7 +118,7 @@ func TestTraceErrorsNameTheLine(t *testing.T) {
 		traceHeader + "\n-1,1,0,5\n": "line 3: time_ms",
 		traceHeader + "1,1,0\n":      "line 2",
 	} {
-		if _, err := readTrace(strings.NewReader(text), 4, includeAll); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := readTrace(strings.NewReader(text), scenario.Phones{Count: 4}, includeAll); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%q: error is %v, expected it to contain %q", text, err, expected)
 		}
 	}
@@ -101,7 +127,7 @@ func TestTraceErrorsNameTheLine(t *testing.T) {
 func FuzzReadTrace(f *testing.F) {
 	f.Add(traceHeader + "1,2,3,4\n")
 	f.Fuzz(func(t *testing.T, text string) {
-		w, err := readTrace(strings.NewReader(text), 4, includeAll)
+		w, err := readTrace(strings.NewReader(text), scenario.Phones{Count: 4}, includeAll)
 		if err == nil && slices.ContainsFunc(w.Payments, func(p Payment) bool { return p.Sender >= 4 || p.RowCount < 1 }) {
 			t.Errorf("accepted %+v", w.Payments)
 		}
