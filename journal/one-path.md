@@ -25,6 +25,9 @@ pinged its whole next layer every 0.3 to 0.6 s to find silent hops that it could
 
 The 64 B are 0.023 MB an hour on the frame alone, and about 0.029 with 2G's shards and the retransmissions (derived).
 
+Consensus loses the holds, announcements and supplements of hand-offs. The announcement made builders wait 0.8 s in place of 0.45 s
+after several exits had died, for supplements that a default network never sent.
+
 ## What stays
 
 - The two JSON fields, since the hashes of stored rosters cover them. They have no effect, and no command sets them any more.
@@ -34,7 +37,7 @@ The 64 B are 0.023 MB an hour on the frame alone, and about 0.029 with 2G's shar
 ## Tests
 
 Deleted with the mechanism: five tests of resends and waves, those of a wave and of a hold under a roster change, the doubling of a
-bypass, three tests of wraps, the row of the capacity test that only resends, and the audit's failover experiments.
+bypass, three tests of wraps, three of holds and supplements, the row of the capacity test that only resends, and the audit's failover experiments.
 
 | test | same schedule, now |
 |---|---|

@@ -23,9 +23,6 @@ const (
 	// exit cannot be distinguished from a slow one, so it can add the grace period to every slot.
 	minGrace = MaxStragglerDelay + 100*time.Millisecond
 	maxGrace = time.Second
-	// If more than one in failedExitDivisor exits has started and not finished, no single faulty one is the cause. The
-	// wait then lasts failoverGrace, in which their alternatives send supplements.
-	failedExitDivisor, failoverGrace = 16, 800 * time.Millisecond
 	// majorityTimeout ends the wait for half of the exits.
 	majorityTimeout = 3 * time.Second
 
@@ -49,11 +46,10 @@ type entry struct {
 }
 
 type sender struct {
-	offsets map[int]bool
-	entries []entry
-	// supplementSize is part of receivedSize.
-	receivedSize, supplementSize int
-	isComplete                   bool
+	offsets      map[int]bool
+	entries      []entry
+	receivedSize int
+	isComplete   bool
 }
 
 // Collector merges the hand-offs of one range on its builder.
@@ -64,13 +60,13 @@ type Collector struct {
 	rangeIndex int
 	countDrops DropCounter
 
-	senders                     map[chain.ValidatorID]*sender
-	startedExits, completeExits chain.Bitmap
+	senders       map[chain.ValidatorID]*sender
+	completeExits chain.Bitmap
 	// incompleteCount counts the senders outside the plan's exits that have started and not finished.
 	incompleteCount int
-	// halfAt and deadline are zero until half of the exits are complete.
-	halfAt, deadline time.Time
-	officeBytes      int
+	// deadline is zero until half of the exits are complete.
+	deadline    time.Time
+	officeBytes int
 }
 
 // NewCollector returns an empty collector of the range of plan at rangeIndex.
@@ -93,27 +89,18 @@ func (c *Collector) HandleFragment(from chain.ValidatorID, fragment *protocol.Ha
 	if s == nil {
 		s = &sender{offsets: make(map[int]bool)}
 		c.senders[from] = s
-		if c.plan.Exits.Has(from) {
-			c.startedExits.Set(from)
-		} else {
+		if !c.plan.Exits.Has(from) {
 			c.incompleteCount++
 		}
 	}
-	if !fragment.IsSupplement && (s.isComplete || s.offsets[fragment.Offset]) {
+	if s.isComplete || s.offsets[fragment.Offset] {
 		return nil
 	}
 	if s.receivedSize+len(fragment.Transactions) > maxHandoffSize || len(s.offsets) == maxFragmentCount {
-		if fragment.IsSupplement || s.supplementSize > 0 { // The hand-off alone may have the full size.
-			return nil
-		}
 		return errors.New("hand-off is too large")
 	}
 	s.receivedSize += len(fragment.Transactions)
-	if fragment.IsSupplement {
-		s.supplementSize += len(fragment.Transactions)
-	} else {
-		c.recordFragment(from, s, fragment)
-	}
+	c.recordFragment(from, s, fragment)
 	// The copy lets the message go, whose padding the limits do not count.
 	return ledger.VisitTransactions(bytes.Clone(fragment.Transactions), func(transaction ledger.Transaction, contents *ledger.UnsignedTransaction) {
 		if findRangeIndex(c.plan.Ranges, contents) != c.rangeIndex {
@@ -128,7 +115,7 @@ func (c *Collector) HandleFragment(from chain.ValidatorID, fragment *protocol.Ha
 
 func (c *Collector) recordFragment(from chain.ValidatorID, s *sender, fragment *protocol.Handoff) {
 	s.offsets[fragment.Offset] = true
-	s.isComplete = s.receivedSize-s.supplementSize >= fragment.Size
+	s.isComplete = s.receivedSize >= fragment.Size
 	if s.isComplete && c.plan.Exits.Has(from) {
 		c.completeExits.Set(from)
 	} else if s.isComplete {
@@ -142,18 +129,11 @@ func (c *Collector) GetDeadline(now, dueAt time.Time) time.Time {
 		return dueAt.Add(majorityTimeout)
 	}
 	if c.deadline.IsZero() {
-		c.halfAt = gridtimer.Latest(now, dueAt)
 		// If the first half was slow, the cause delays the exits with a quarter of the uplink rate four times as much.
-		c.deadline = c.halfAt.Add(min(max(3*now.Sub(dueAt), minGrace), maxGrace))
-	}
-	if c.startedExits.Subtract(c.completeExits).Count() > max(1, c.plan.Exits.Count()/failedExitDivisor) {
-		return gridtimer.Latest(c.deadline, dueAt.Add(failoverGrace))
+		c.deadline = gridtimer.Latest(now, dueAt).Add(min(max(3*now.Sub(dueAt), minGrace), maxGrace))
 	}
 	return c.deadline
 }
-
-// GetHalfTime returns when GetDeadline first found half of the exits complete, or zero.
-func (c *Collector) GetHalfTime() time.Time { return c.halfAt }
 
 // IsComplete reports whether every exit of the plan, and every other sender that has started, has sent everything.
 func (c *Collector) IsComplete() bool {

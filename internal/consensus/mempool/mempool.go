@@ -65,17 +65,15 @@ func (m *Mempool) Submit(context Context, transactions [][]byte) {
 	}
 }
 
-// checkSubmissions returns what it has added to the pool, or nil.
-func (m *Mempool) checkSubmissions(context Context) *ledgerstate.Batch {
+func (m *Mempool) checkSubmissions(context Context) {
 	batch, err := context.State.Check(m.unchecked)
 	if m.unchecked = nil; err != nil {
 		m.countDrops("malformed transaction", 1)
-		return nil
+		return
 	}
 	m.countDrops("invalid transaction", batch.InvalidCount)
 	m.pool.Add(batch)
 	m.countDrops("pool full", m.pool.Limit(max(context.MaxBlockBytes, maxHandoffSize), context.Seed))
-	return batch
 }
 
 // Prune must follow each commit.
@@ -99,19 +97,4 @@ func (m *Mempool) CreateHandoffs(context Context, plan *protocol.Plan) [][]*prot
 		maxBytes = min(max(plan.BlockBytes, maxBytes), maxHandoffSize)
 	}
 	return cutFragments(m.pool.Select(maxBytes, context.Seed), plan.Ranges)
-}
-
-// CreateSupplements is CreateHandoffs for the transactions that were submitted since the last call of either.
-func (m *Mempool) CreateSupplements(context Context, plan *protocol.Plan) [][]*protocol.Handoff {
-	var added ledgerstate.Pool
-	if batch := m.checkSubmissions(context); batch != nil {
-		added.Add(batch)
-	}
-	supplements := cutFragments(added.Select(getExitShare(plan), context.Seed), plan.Ranges)
-	for _, fragments := range supplements {
-		for _, fragment := range fragments {
-			fragment.IsSupplement = true
-		}
-	}
-	return supplements
 }

@@ -34,9 +34,6 @@ type Handoff struct {
 	Offset       int // of Transactions in the whole hand-off
 	Size         int // of the whole hand-off
 	Transactions []byte
-	// IsSupplement marks transactions that a failed mix delayed until after the hand-off. An empty supplement
-	// announces the hand-off, and is not padded.
-	IsSupplement bool
 }
 
 // GetKind implements Message.
@@ -46,10 +43,6 @@ func (h *Handoff) appendTo(buffer []byte) []byte {
 	buffer = slices.Grow(buffer, len(h.Transactions)+HandoffAlignment+HandoffHeaderSize)
 	buffer = appendInteger(h.appendPosition(buffer), h.RangeIndex)
 	buffer = wire.AppendSized(appendInteger(appendInteger(buffer, h.Offset), h.Size), h.Transactions)
-	buffer = wire.AppendBool(buffer, h.IsSupplement)
-	if h.IsSupplement && len(h.Transactions) == 0 {
-		return buffer
-	}
 	return append(buffer, make([]byte, -len(buffer)&(HandoffAlignment-1))...)
 }
 
@@ -57,7 +50,6 @@ func (h *Handoff) readFrom(reader *wire.Reader) {
 	*h = Handoff{
 		Position: readPosition(reader), RangeIndex: readInteger(reader, MaxRangeCount-1),
 		Offset: readInteger(reader, maxSize), Size: readInteger(reader, maxSize), Transactions: reader.Sized(MaxHandoffSize),
-		IsSupplement: reader.Bool(),
 	}
 	reader.Rest() // Padding.
 }
@@ -200,8 +192,6 @@ type Heartbeat struct {
 	TakenOver RangeSet
 	// Plan is nil except in one heartbeat of the round.
 	Plan *Plan
-	// EndsHold tells an exit that most others have handed off, so the builders will not wait for its failed mixes.
-	EndsHold bool
 }
 
 // GetKind implements Message.
@@ -209,7 +199,7 @@ func (*Heartbeat) GetKind() Kind { return KindHeartbeat }
 
 func (h *Heartbeat) appendTo(buffer []byte) []byte {
 	buffer = appendDelay(wire.AppendBool(h.appendPosition(buffer), h.Decline), h.HandoffDelay)
-	buffer = wire.AppendBool(binary.BigEndian.AppendUint16(buffer, uint16(h.TakenOver)), h.EndsHold)
+	buffer = binary.BigEndian.AppendUint16(buffer, uint16(h.TakenOver))
 	buffer = wire.AppendBool(buffer, h.Plan != nil)
 	if h.Plan != nil {
 		buffer = h.Plan.appendTo(buffer)
@@ -218,7 +208,7 @@ func (h *Heartbeat) appendTo(buffer []byte) []byte {
 }
 
 func (h *Heartbeat) readFrom(reader *wire.Reader) {
-	*h = Heartbeat{readPosition(reader), reader.Bool(), readDelay(reader), RangeSet(reader.Uint16()), nil, reader.Bool()}
+	*h = Heartbeat{readPosition(reader), reader.Bool(), readDelay(reader), RangeSet(reader.Uint16()), nil}
 	if reader.Bool() {
 		h.Plan = readPlan(reader)
 	}

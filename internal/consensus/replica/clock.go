@@ -20,7 +20,6 @@ type clock struct {
 	deadline time.Time
 	// offset and handoffOffset are the arguments of SetClockOffset and SetHandoffOffset.
 	offset, handoffOffset time.Duration
-	mix                   MixState
 	// advancing is true inside Advance.
 	advancing bool
 	starting  []*timer

@@ -17,18 +17,14 @@ type handoffSender struct {
 	mempool *mempool.Mempool
 	actions *mempool.PendingActions
 
-	hasSentCapacity, hasAnnounced bool
-	sentReport                    *chain.Bitmap
-	announcedDelay                time.Duration
-	plannedAt                     time.Time // when the plan arrived
+	hasSentCapacity bool
+	sentReport      *chain.Bitmap
+	announcedDelay  time.Duration
+	plannedAt       time.Time // when the plan arrived
 	// handoffs holds the fragments of each range, and is nil before the hand-off.
 	handoffs [][]*protocol.Handoff
 	// resent holds the ranges that have gone to the proposer.
 	resent protocol.RangeSet
-	// resendCount is MixState.ResendCount as of the last hand-off or supplement. supplementAt is zero unless one is
-	// due.
-	resendCount  uint64
-	supplementAt time.Time
 }
 
 // advance sends what is due.
@@ -44,16 +40,15 @@ func (s *handoffSender) advance() {
 	if s.plan != nil && s.plannedAt.IsZero() {
 		s.plannedAt = s.clock.now
 	}
-	s.announceHandoff()
 	// Only Advance hands off, so the caller can submit the latest transactions just before it.
-	if s.plan == nil || s.handoffs == nil && (s.clock.mix.IsHeld && !s.isHoldEnded || !s.clock.isDue(s.getDueTime())) {
+	if s.plan == nil || s.handoffs == nil && !s.clock.isDue(s.getDueTime()) {
 		return
 	}
 	if s.handoffs == nil {
 		if valid, found := s.actions.SelectValid(s.getActionVerifier()); found {
 			s.outbox.send(s.proposerID, PriorityVote, &protocol.Actions{Position: s.position, Actions: valid})
 		}
-		s.handoffs, s.resendCount = s.mempool.CreateHandoffs(s.getMempoolContext(), s.plan), s.clock.mix.ResendCount
+		s.handoffs = s.mempool.CreateHandoffs(s.getMempoolContext(), s.plan)
 		for index, r := range s.plan.Ranges {
 			s.sendFragments(r.Builder, s.handoffs[index])
 		}
@@ -64,52 +59,6 @@ func (s *handoffSender) advance() {
 		}
 	}
 	s.resent = s.takenOver
-	s.sendSupplements()
-}
-
-// announceHandoff tells the builders that this exit still runs. If it fails from now on, its packets reach its
-// alternatives too late for the usual grace period.
-func (s *handoffSender) announceHandoff() {
-	const announcementLead = 350 * time.Millisecond
-	if s.hasAnnounced || s.plan == nil || !s.plan.Exits.Has(s.self) ||
-		!s.clock.hasReached(s.getDueTime().Add(-announcementLead)) {
-		return
-	}
-	s.hasAnnounced = true
-	for index, r := range s.plan.Ranges {
-		s.outbox.send(
-			r.Builder,
-			PriorityVote,
-			&protocol.Handoff{Position: s.position, RangeIndex: index, IsSupplement: true},
-		)
-	}
-}
-
-// sendSupplements follows the hand-off with the transactions that have been resent to this exit since.
-func (s *handoffSender) sendSupplements() {
-	// supplementDelay collects the resends of all middles, and bounds the supplements that a faulty one can cause.
-	const supplementDelay = 60 * time.Millisecond
-	if s.resendCount == s.clock.mix.ResendCount || s.proposal != nil {
-		return
-	}
-	if s.supplementAt.IsZero() {
-		s.supplementAt = s.clock.now.Add(supplementDelay)
-	}
-	if !s.clock.isDue(s.supplementAt) {
-		return
-	}
-	s.resendCount, s.supplementAt = s.clock.mix.ResendCount, time.Time{}
-	for index, fragments := range s.mempool.CreateSupplements(s.getMempoolContext(), s.plan) {
-		if fragments[0].Size == 0 {
-			continue
-		}
-		s.handoffs[index] = append(s.handoffs[index], fragments...)
-		if s.takenOver.Has(index) {
-			s.sendFragments(s.proposerID, fragments)
-		} else {
-			s.sendFragments(s.plan.Ranges[index].Builder, fragments)
-		}
-	}
 }
 
 // getDueTime lets a validator that is not a routed exit hand off early. It has no mix to drain, and no builder waits for it.

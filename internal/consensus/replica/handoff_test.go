@@ -143,13 +143,12 @@ func TestProposerCannotRequestAHandoffBeforeTheOffset(t *testing.T) {
 			case *protocol.Heartbeat:
 				if to == exits[0] {
 					forged := *message
-					forged.HandoffDelay, forged.EndsHold, forged.TakenOver = 0, true, ^protocol.RangeSet(0)
+					forged.HandoffDelay, forged.TakenOver = 0, ^protocol.RangeSet(0)
 					n.sendForged(from, to, &forged)
 					return false
 				}
 			case *protocol.Handoff:
-				isAnnouncement := message.IsSupplement && len(message.Transactions) == 0
-				if from == exits[0] && !isAnnouncement && sentAt.IsZero() {
+				if from == exits[0] && sentAt.IsZero() {
 					sentAt = n.now
 				}
 			}
@@ -161,57 +160,6 @@ func TestProposerCannotRequestAHandoffBeforeTheOffset(t *testing.T) {
 				drainTime, delay, minDelay)
 		}
 	}
-}
-
-func (n *testNetwork) requireTransactionCount(expected int) {
-	n.t.Helper()
-	if stages := n.nodes[0].GetStatus().Stages; stages.TransactionCount != expected {
-		n.t.Fatalf("stages are %+v, expected %d transactions", stages, expected)
-	}
-}
-
-func TestBlockWaitsForExitsThatAllHoldTheirHandoffs(t *testing.T) {
-	n := startNetwork(t, 30)
-	n.runBlocks(1)
-	offset, exit := n.genesis.Parameters.HandoffOffset, n.nodes[n.listOtherExits(1)[0]]
-	setHold := func(isHeld bool) {
-		for id := range exit.peers.exits.All() {
-			n.nodes[id].SetMixState(n.now, MixState{IsHeld: isHeld})
-		}
-	}
-	n.scheduleEvent(n.getSlotTime(offset-50*time.Millisecond), func() { setHold(true) })
-	n.scheduleEvent(n.getSlotTime(offset+time.Second), func() {
-		exit.Submit(n.now, [][]byte{n.signPayment(0, 1)})
-		setHold(false)
-	})
-	n.runBlocks(1)
-	n.requireTransactionCount(1)
-}
-
-func TestHoldOfOneExitDoesNotKeepItsTransactionsFromTheBlock(t *testing.T) {
-	n := startNetwork(t, 30)
-	n.runBlocks(1)
-	exit := n.nodes[n.listOtherExits(1)[0]]
-	exit.Submit(n.now, [][]byte{n.signPayment(0, 1)})
-	exit.SetMixState(n.now, MixState{IsHeld: true})
-	n.runBlocks(1)
-	n.requireTransactionCount(1)
-}
-
-func TestSupplementReachesTheBlockOfExitsThatFailedAtTheirHandoff(t *testing.T) {
-	n := startNetwork(t, 30)
-	n.runBlocks(1)
-	exits, offset := n.listOtherExits(3), n.genesis.Parameters.HandoffOffset
-	n.scheduleEvent(n.getSlotTime(offset-10*time.Millisecond), func() {
-		n.nodes[exits[1]].stop()
-		n.nodes[exits[2]].stop()
-	})
-	n.scheduleEvent(n.getSlotTime(offset+600*time.Millisecond), func() {
-		n.nodes[exits[0]].Submit(n.now, [][]byte{n.signPayment(0, 1)})
-		n.nodes[exits[0]].SetMixState(n.now, MixState{ResendCount: 1})
-	})
-	n.runBlocks(1)
-	n.requireTransactionCount(1)
 }
 
 // excludeExits has every validator report exits as degraded until they have left the live set, and delays their hand-offs.

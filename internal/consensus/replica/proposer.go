@@ -34,7 +34,6 @@ type proposer struct {
 
 	// hasBegun means that the signing state records this round as proposed, by this process.
 	hasBegun        bool
-	hasEndedHolds   bool
 	lastHeartbeatAt time.Time
 	sentProposal    *protocol.Proposal
 }
@@ -66,7 +65,6 @@ func (p *proposer) advance(state tendermint.State) {
 			p.sendProposal(proposal)
 			return
 		}
-		p.endHolds()
 		if takenOver != p.takenOver {
 			p.takenOver = takenOver
 			p.sendHeartbeat(PriorityProtected, nil)
@@ -75,26 +73,6 @@ func (p *proposer) advance(state tendermint.State) {
 	if p.clock.hasReached(p.getHeartbeatTime()) {
 		p.sendHeartbeat(PriorityVote, nil)
 		p.clock.wakeAt(p.getHeartbeatTime())
-	}
-}
-
-// endHolds calls for the hand-offs that are missing soon after half have arrived. A faulty mix could otherwise make a few
-// exits hold theirs beyond the grace period, by falling silent only for them.
-func (p *proposer) endHolds() {
-	// holdEndDelay lets a real wave reach all exits, and leaves a round trip of the grace period.
-	const holdEndDelay = 150 * time.Millisecond
-	first := p.planner.builder.jobs[0]
-	if p.hasEndedHolds || first == nil || first.isBuilt() {
-		return
-	}
-	halfAt := first.collector.GetHalfTime()
-	if halfAt.IsZero() || !p.clock.hasReached(halfAt.Add(holdEndDelay)) {
-		return
-	}
-	p.hasEndedHolds = true
-	heartbeat := &protocol.Heartbeat{Position: p.position, HandoffDelay: p.handoffDelay, TakenOver: p.takenOver, EndsHold: true}
-	for id := range p.plan.Exits.Subtract(first.collector.ListCompleteExits()).All() {
-		p.outbox.send(id, PriorityProtected, heartbeat)
 	}
 }
 

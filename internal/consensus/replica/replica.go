@@ -117,24 +117,6 @@ func (r *Replica) SetHandoffOffset(now time.Time, offset time.Duration) {
 	r.emit(scheduleChanged)
 }
 
-// MixState is what failed mixes mean for this exit's hand-off.
-type MixState struct {
-	// IsHeld postpones the hand-off. The caller bounds its duration.
-	IsHeld bool
-	// ResendCount changes when transactions have arrived that should follow the hand-off as a supplement.
-	ResendCount uint64
-}
-
-// SetMixState replaces the MixState.
-func (r *Replica) SetMixState(now time.Time, state MixState) {
-	if state != r.clock.mix {
-		r.setTime(now)
-		r.clock.mix = state
-		r.clock.wakeAt(r.clock.now)
-		r.emit(scheduleChanged)
-	}
-}
-
 // SetSuspects sets the validators that this one cannot reach.
 func (r *Replica) SetSuspects(now time.Time, suspects chain.Bitmap) {
 	r.setTime(now)

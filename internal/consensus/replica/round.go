@@ -39,14 +39,11 @@ type roundInfo struct {
 	// should be over.
 	uploadTime time.Duration
 	servedAt   time.Time
-	// isHoldEnded overrides MixState.IsHeld.
-	isHoldEnded bool
 }
 
 func (r *roundInfo) recordHeartbeat(heartbeat *protocol.Heartbeat) {
 	r.lastActivity, r.isDeclined = r.clock.now, r.isDeclined || heartbeat.Decline
 	r.takenOver |= heartbeat.TakenOver &^ 1
-	r.isHoldEnded = r.isHoldEnded || heartbeat.EndsHold
 	if r.plan == nil {
 		r.handoffDelay = min(heartbeat.HandoffDelay, r.schedule.getMaxHandoffDelay())
 	}
