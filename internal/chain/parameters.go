@@ -35,6 +35,11 @@ type Parameters struct {
 	// waits half as long again.
 	ReplyDrain time.Duration `json:"reply_drain_ns"`
 
+	// CohortCount is the number of groups of phones whose packets and replies take turns on the uplinks; 0 means 1.
+	// More than 1 lets a network serve over 120,000 phones without a longer wait. It is not the default, because an exit
+	// learns a payment's cohort. Raise it when the status advises that (journal/cohorts.md).
+	CohortCount int `json:"cohort_count,omitempty"`
+
 	// RetiredPaths and RetiredMixes have no effect. The hashes of stored rosters cover them (journal/one-path.md).
 	RetiredPaths int  `json:"redundant_paths,omitempty"`
 	RetiredMixes bool `json:"alternative_mixes,omitempty"`
@@ -124,6 +129,9 @@ func (p *Parameters) validateInFormat(format Format) error {
 		{p.PhoneDropInterval >= 0, "phone_drop_interval_ns must not be negative"},
 		{p.RetiredPaths >= 0 && p.RetiredPaths <= 2, "redundant_paths must be 0, 1 or 2"},
 		{!p.RetiredMixes || format >= Format4, "alternative_mixes needs ledger format 4"},
+		{p.CohortCount >= 0 && p.CohortCount <= MaxCohortCount && p.CohortCount&(p.CohortCount-1) == 0, "cohort_count must be a power of two up to 64"},
+		{p.CohortCount == 0 || format >= Format5, "cohort_count needs ledger format 5"},
+		{p.CohortCount <= 1 || p.Schedule == ScheduleSlotted, `cohort_count above 1 needs the schedule "slotted"`},
 		{p.UnconfirmedAfter > 0, "unconfirmed_after_ns must be positive"},
 		{p.CollectorCount >= 0, "collector_count must not be negative"},
 		{p.MaxBlockBytes >= 1<<16 && p.MaxBlockBytes <= 1<<28, "max_block_bytes must be from 64 KiB to 256 MiB"},

@@ -11,6 +11,8 @@ package onion
 import (
 	"encoding/binary"
 	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
 )
 
 const (
@@ -32,12 +34,14 @@ type Label struct {
 	Slot uint32
 	// IsBatched makes the reply return in the slot's batch, and not after delays of its own.
 	IsBatched bool
+	// Cohort is that of the sender of a batched packet, and otherwise 0.
+	Cohort chain.Cohort
 }
 
 func (l Label) encode() []byte {
 	data := binary.BigEndian.AppendUint32(make([]byte, 0, 5), l.Slot)
 	if l.IsBatched {
-		return append(data, 1)
+		return append(data, 1+byte(l.Cohort))
 	}
 	return append(data, 0)
 }

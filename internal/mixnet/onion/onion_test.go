@@ -103,7 +103,9 @@ func TestNoByteIsConstantOnAnyLink(t *testing.T) {
 
 func TestFirstMixDropsEveryAlteration(t *testing.T) {
 	packet := must(NewEnvelope(testRoute, rand.Reader)).Seal(testBody)
-	layers := []*Layer{{Label: Label{78, true}, Packet: packet}, {Label: Label{77, false}, Packet: packet}}
+	layers := []*Layer{
+		{Label: Label{78, true, 0}, Packet: packet}, {Label: Label{77, false, 0}, Packet: packet}, {Label: Label{77, true, 1}, Packet: packet},
+	}
 	for index := range packet {
 		altered := slices.Clone(packet)
 		altered[index] ^= 0x80 // In byte 31, X25519 ignores this bit.
