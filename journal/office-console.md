@@ -95,7 +95,7 @@ fill the log nor erase a half-typed form.
 many rows would have needed a new rule and a new format. Instead one proposal signs a transaction for each row, as a payout's does for each 4,096.
 Rows then fail alone, which is what an office wants when one shop has spent its money. The danger is not a double redemption, which costs the shop, but
 a double bank transfer. So the bank's file holds only proven redemptions, a shop's reference is accepted once, and an approved settlement cannot be withdrawn.
-References and bank accounts are not on the ledger, so no signature covers them; the approvers are shown those that changed.
+References and bank accounts are not on the ledger, so the approvers [sign them separately](signed-payees.md).
 
 **API.** Idempotency keys would be one more table and one more thing for a caller to get wrong. Each call names its object instead: a payout by its name,
 and a row by its household. A submission is compared with the latest request, so a replay after a refusal by an approver does not ask again.

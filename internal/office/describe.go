@@ -69,8 +69,13 @@ func (p *Proposal) Describe(genesis *chain.Genesis) string {
 			d.addLine("Rows", "%d", len(p.Outputs))
 			d.addLine("Total", "%s", d.formatTotal(p.Outputs))
 		}
-		for _, output := range p.Outputs {
-			d.addLine("Account", "%s, %s", ledger.FormatAccount(output.Recipient), d.currency.FormatWithCode(output.Amount))
+		for index, output := range p.Outputs {
+			transfer := ""
+			if index < len(p.Payees) {
+				payee := p.Payees[index]
+				transfer = fmt.Sprintf(", to bank account %s of %q, reference %q", payee.BankAccount, payee.Name, payee.Reference)
+			}
+			d.addLine("Account", "%s, %s%s", ledger.FormatAccount(output.Recipient), d.currency.FormatWithCode(output.Amount), transfer)
 		}
 	}
 	for _, change := range p.RoleChanges {

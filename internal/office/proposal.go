@@ -43,6 +43,8 @@ type Action struct {
 	OtherRepeats []string `json:"other_repeats,omitempty"`
 	// Notes holds what the file's reader and the ledger told the first approver of a payout.
 	Notes []string `json:"notes,omitempty"`
+	// Payees is empty, or holds the bank details for each of the Outputs of a redemption.
+	Payees []Payee `json:"payees,omitempty"`
 	// RepeatSlot is ledger.UnsignedTransaction.RepeatSlot.
 	RepeatSlot uint64 `json:"repeat_slot,omitempty"`
 	// KnownHeight is ledger.UnsignedTransaction.KnownHeight: the block from which the first approver prepared the action.
@@ -70,7 +72,7 @@ func (a Action) IsSettlement() bool { return a.Kind == ledger.KindRedeem && len(
 
 // Equal reports whether a and other ask for the same, whatever approval they replace.
 func (a Action) Equal(other Action) bool {
-	return a.Kind == other.Kind && a.Account == other.Account &&
+	return a.Kind == other.Kind && a.Account == other.Account && slices.Equal(a.Payees, other.Payees) &&
 		slices.Equal(a.listRepeatedIDs(), other.listRepeatedIDs()) &&
 		payout.DeriveID(a.PayoutName) == payout.DeriveID(other.PayoutName) && slices.Equal(a.Payers, other.Payers) &&
 		slices.Equal(a.Keys, other.Keys) && slices.Equal(a.Outputs, other.Outputs) && slices.Equal(a.RoleChanges, other.RoleChanges)
@@ -94,6 +96,8 @@ type Proposal struct {
 type Approval struct {
 	Key        chain.Key `json:"key"`
 	Signatures [][]byte  `json:"signatures"`
+	// PayeeSignature covers Action.Payees, if there are any.
+	PayeeSignature []byte `json:"payee_signature,omitempty"`
 }
 
 // NewProposal returns an unsigned proposal of action, which the ledger rejects from expiry on.
@@ -209,7 +213,12 @@ func (p *Proposal) Approve(genesis *chain.Genesis, key ed25519.PrivateKey) error
 	if err := p.CheckApprover(genesis, approval.Key); err != nil {
 		return err
 	}
-	for _, contents := range p.listUnsigned() {
+	unsigned := p.listUnsigned()
+	var err error
+	if approval.PayeeSignature, err = p.signPayees(unsigned, key); err != nil {
+		return err
+	}
+	for _, contents := range unsigned {
 		signed, err := contents.Approve(p.ChainID, key)
 		if err != nil {
 			return err
@@ -264,7 +273,7 @@ func DecodeProposal(genesis *chain.Genesis, data []byte) (*Proposal, error) {
 		if proposal.hasApproval(approval.Key) || proposal.IsApproved() {
 			return nil, errors.New("the proposal has a repeated or a third approval; the file was modified")
 		}
-		isValid := len(approval.Signatures) == len(contents)
+		isValid := len(approval.Signatures) == len(contents) && proposal.verifyPayees(contents, approval)
 		for index := 0; isValid && index < len(contents); index++ {
 			isValid = len(approval.Signatures[index]) == ed25519.SignatureSize && contents[index].VerifyApproval(proposal.ChainID, approval.getSignature(index))
 		}

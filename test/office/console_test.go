@@ -275,11 +275,13 @@ func (w *consoleWeek) settleShops(t *testing.T) {
 	w.waitForPage("settlement-upload", "It needs two signatures", "10 090.00")
 	w.approveRequest("settlement", "10090.00", statement...)
 	w.reloadUntil("/settlements/1", "settlement", "Redeemed, for the bank to pay\n10 000.00", "insufficient funds")
-	if transfers := w.downloadCSV(t, "POST", "/settlements/1/bank?format=csv"); len(transfers) != shopCount {
-		t.Errorf("the bank's file has %d transfers, expected %d", len(transfers), shopCount)
-	}
 	w.followElement("#statements")
 	w.waitForPage("settlement-statements", "Statement for Shop 499", "KE0000000499")
+	w.openPage(w.inboxURLs[0])
+	w.waitForPage("inbox-bank-files", "Files for the bank", "shops-w02")
+	if transfers := w.downloadCSV(t, "POST", w.waitForValue(`document.querySelector("#settlements form").action`)+"?format=csv"); len(transfers) != shopCount {
+		t.Errorf("the bank's file has %d transfers, expected %d", len(transfers), shopCount)
+	}
 }
 
 func (w *consoleWeek) reviewSecondWeek() {

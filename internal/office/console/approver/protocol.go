@@ -19,6 +19,7 @@ import (
 //	GET  /approvals/ID             Task
 //	POST /approvals/ID             the proposal file, with the caller's approval last
 //	POST /approvals/ID/decline     the reason, as text
+//	POST /approvals/ID/bank        returns the proposal file of an executed settlement, and logs the download
 //
 // Each call has the header "Authorization: Approver KEY TIME SIGNATURE".
 
@@ -44,6 +45,16 @@ type Inbox struct {
 	// Name is the caller's.
 	Name    string  `json:"name"`
 	Entries []Entry `json:"entries"`
+	// Settlements lists the latest executed settlements that have a redeemed row.
+	Settlements []Settlement `json:"settlements"`
+}
+
+// Settlement is a request whose bank file can be downloaded.
+type Settlement struct {
+	Entry
+	// ExportedBy and ExportedAt describe the first download. ExportedAt alone is the time of a restore.
+	ExportedBy string `json:"exported_by"`
+	ExportedAt int64  `json:"exported_at"`
 }
 
 // Task is what the console asks an approver to sign.
@@ -55,7 +66,7 @@ type Task struct {
 	// replaces, the refund of a reversal, and the current key of an account.
 	Action       office.Action `json:"action,omitzero"`
 	IsCorrection bool          `json:"is_correction"`
-	// Warnings names the shops of a settlement whose bank accounts are new. Nobody signs those.
+	// Warnings names the shops of a settlement whose bank accounts are new. They are the console's own statement.
 	Warnings []string `json:"warnings,omitempty"`
 }
 

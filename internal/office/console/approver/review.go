@@ -34,6 +34,8 @@ func (s *Server) decodeTask(task Task) (proposal *office.Proposal, err error) {
 	}
 	if !slices.Contains(signableKinds, proposal.Kind) {
 		return nil, fmt.Errorf("the console asks for the action %q, which this page does not sign", proposal.Kind)
+	} else if proposal.Kind == ledger.KindRedeem {
+		return proposal, proposal.CheckPayees()
 	}
 	return proposal, nil
 }
@@ -89,7 +91,7 @@ func completeAction(ctx context.Context, session *office.Office, requested offic
 		return session.PrepareKeyReplacement(ctx, requested.Account, requested.Keys[0])
 	case action.Kind == ledger.KindIssue && len(requested.Outputs) == 1 || action.Kind == ledger.KindRedeem && len(requested.Outputs) > 0:
 		action = office.NewSupplyAction(session.Client.Genesis, action.Kind, requested.Outputs[0], now, false)
-		action.Outputs = requested.Outputs
+		action.Outputs, action.Payees = requested.Outputs, requested.Payees
 		return action, nil
 	}
 	return action, fmt.Errorf("the console's request for the action %q is malformed", action.Kind)

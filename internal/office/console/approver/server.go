@@ -95,16 +95,17 @@ func NewServer(config Config) (*Server, error) {
 			server.renderer.Render(writer, status, name, data)
 		})
 	}
+	routes.HandleFunc("POST /requests/{id}/bank", func(writer http.ResponseWriter, request *http.Request) {
+		if err := server.sendBankFile(writer, request); err != nil {
+			server.renderer.Render(writer, http.StatusUnprocessableEntity, "result", page.Data{"Title": "No file for the bank", "Root": server.Root, "Error": err})
+		}
+	})
 	server.Local = page.NewLocal(routes)
 	return server, nil
 }
 
-// callConsole posts body to path, or gets path into result if that is not nil.
-func (s *Server) callConsole(ctx context.Context, path string, body []byte, result any) error {
-	method := http.MethodPost
-	if result != nil {
-		method = http.MethodGet
-	}
+// callConsole sends body to path, and decodes the response into result if that is not nil.
+func (s *Server) callConsole(ctx context.Context, method, path string, body []byte, result any) error {
 	request, err := http.NewRequestWithContext(ctx, method, s.ConsoleURL.ResolveReference(&url.URL{Path: path}).String(), bytes.NewReader(body))
 	if err != nil {
 		return err
@@ -127,7 +128,7 @@ func (s *Server) callConsole(ctx context.Context, path string, body []byte, resu
 
 func (s *Server) showInbox(request *http.Request) (string, page.Data, error) {
 	var inbox Inbox
-	err := s.callConsole(request.Context(), "/approvals", nil, &inbox)
+	err := s.callConsole(request.Context(), http.MethodGet, "/approvals", nil, &inbox)
 	return "inbox", page.Data{"Title": "Approvals", "Inbox": inbox, "RefreshSeconds": 30}, err
 }
 
@@ -135,7 +136,7 @@ func (s *Server) showInbox(request *http.Request) (string, page.Data, error) {
 func (s *Server) showRequest(request *http.Request) (string, page.Data, error) {
 	var task Task
 	path := "/approvals/" + request.PathValue("id")
-	if err := s.callConsole(request.Context(), path, nil, &task); err != nil {
+	if err := s.callConsole(request.Context(), http.MethodGet, path, nil, &task); err != nil {
 		return "", nil, err
 	}
 	data := page.Data{"Title": task.Title, "Entry": task.Entry, "Warnings": task.Warnings}
@@ -190,7 +191,7 @@ func (s *Server) signReview(request *http.Request) (string, page.Data, error) {
 	if err != nil {
 		return "", nil, err
 	}
-	if err := s.callConsole(request.Context(), s.reviews[index].path, encoded, nil); err != nil {
+	if err := s.callConsole(request.Context(), http.MethodPost, s.reviews[index].path, encoded, nil); err != nil {
 		return "result", page.Data{"Title": "The console has not confirmed your signature"}, err
 	}
 	if proposal.IsApproved() {
@@ -200,7 +201,7 @@ func (s *Server) signReview(request *http.Request) (string, page.Data, error) {
 }
 
 func (s *Server) declineRequest(request *http.Request) (string, page.Data, error) {
-	if err := s.callConsole(request.Context(), "/approvals/"+request.PathValue("id")+"/decline", []byte(request.PostFormValue("reason")), nil); err != nil {
+	if err := s.callConsole(request.Context(), http.MethodPost, "/approvals/"+request.PathValue("id")+"/decline", []byte(request.PostFormValue("reason")), nil); err != nil {
 		return "", nil, err
 	}
 	return "result", page.Data{"Title": "Declined", "Message": "The request's author sees your reason."}, nil

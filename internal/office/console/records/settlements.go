@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/office"
 )
 
 // Settlement redeems the money of shops, whom the office then pays through its bank. It has one request.
@@ -29,7 +30,7 @@ func (s *Settlement) listFields() []any {
 // Claim is one shop's row of a settlement.
 type Claim struct {
 	ledger.Output
-	Reference, Name, BankAccount string
+	office.Payee
 	// Warning is for the approvers.
 	Warning    string
 	IsRedeemed bool

@@ -23,6 +23,7 @@ func (s *Server) addApprovalRoutes(routes *http.ServeMux) {
 		"GET /approvals/{id}":          (*call).getTask,
 		"POST /approvals/{id}":         (*call).addApproval,
 		"POST /approvals/{id}/decline": (*call).declineRequest,
+		"POST /approvals/{id}/bank":    (*call).exportSettlement,
 	} {
 		routes.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 			c := &call{Server: s, writer: writer, request: request}
@@ -60,6 +61,9 @@ func (c *call) getInbox() (any, error) {
 		requests, err := tx.ListWaitingRequests()
 		for _, request := range requests {
 			inbox.Entries = append(inbox.Entries, newEntry(request))
+		}
+		if err == nil {
+			inbox.Settlements, err = listExportableSettlements(tx)
 		}
 		return err
 	})
@@ -121,6 +125,11 @@ func (c *call) addApproval() (any, error) {
 		return nil, err
 	} else if !approver.IsCompletion(action, proposal.Action) {
 		return nil, errors.New("the proposal is not of the requested action")
+	}
+	if proposal.Kind == ledger.KindRedeem && proposal.IsApproved() { // Nothing is redeemed that could get no bank file.
+		if err := proposal.VerifyPayeeApprovals(c.runner.Genesis); err != nil {
+			return nil, fmt.Errorf("%w; open the request again", err)
+		}
 	}
 	return nil, c.update(func(tx *records.Tx) error {
 		var stored struct{ Approvals []office.Approval }

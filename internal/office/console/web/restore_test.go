@@ -65,7 +65,7 @@ func TestRestoreDoesNotClaimThatTheBankLacksAFile(t *testing.T) {
 		s.submitForm("finance", "/settlements", form...)
 		s.approveRequest(form[4:]...)
 		backup := s.writeBackup()
-		s.sendRequest("finance", http.MethodPost, "/settlements/1/bank").require(http.StatusOK)
+		s.downloadBankFile(1).require(http.StatusOK)
 		s.restoreBackup(backup)
 		s.requirePage("finance", "/settlements", "Ask the bank").requireAbsent("Not downloaded")
 		s.requirePage("finance", "/settlements/1", "The bank may have this file already")

@@ -83,7 +83,6 @@ func listRoutes() []route {
 		{"POST /settlements", finance, (*call).uploadSettlement},
 		{"GET /settlements/{id}", finance | auditor, showSettlement("settlement")},
 		{"GET /settlements/{id}/statements", finance | auditor, showSettlement("statements")},
-		{"POST /settlements/{id}/bank", finance, (*call).downloadBankFile},
 		{"GET /funds", finance | auditor, (*call).showFunds},
 		{"POST /funds/check", finance | auditor, (*call).checkFunds},
 		{"POST /funds/issue", finance, (*call).requestIssue},

@@ -2,26 +2,21 @@ package web
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"regexp"
 	"slices"
 
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/office"
+	"github.com/bilvana/mixledger/internal/office/console/approver"
 	"github.com/bilvana/mixledger/internal/office/console/page"
 	"github.com/bilvana/mixledger/internal/office/console/records"
 	"github.com/bilvana/mixledger/internal/office/payout"
-	"github.com/bilvana/mixledger/internal/office/sheet"
 )
 
 // maxClaimCount bounds a settlement, each row of which is a transaction and a line on the approvers' screens.
 const maxClaimCount = 5000
-
-// bankAccountPattern excludes what the bank's CSV file would escape as a formula, a number that a spreadsheet has
-// rounded to 1.2E+17, and characters that an approver cannot see.
-var bankAccountPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9 ./-]*$`)
 
 func (c *call) showSettlements() error { return c.renderSettlements(page.Data{}) }
 
@@ -48,9 +43,8 @@ func readClaims(contents []byte, options payout.Options) (claims []records.Claim
 		for _, row := range list.Rows {
 			if row.Reference == "" {
 				list.Problems = append(list.Problems, payout.Problem{Row: row.Number, Message: "the " + name + " is empty"})
-			} else if options.IsTextReference && !bankAccountPattern.MatchString(row.Reference) {
-				list.Problems = append(list.Problems, payout.Problem{Row: row.Number, Message: fmt.Sprintf(
-					"the bank account is %q, expected Latin letters and digits, with only spaces or . / - between them", row.Reference)})
+			} else if err := office.CheckBankAccount(row.Reference); options.IsTextReference && err != nil {
+				list.Problems = append(list.Problems, payout.Problem{Row: row.Number, Message: err.Error()})
 			}
 		}
 		if columns[index] = list.Rows; len(list.Problems) > 0 {
@@ -63,7 +57,8 @@ func readClaims(contents []byte, options payout.Options) (claims []records.Claim
 	numbers = make(map[uint32]int)
 	for index, row := range columns[0] {
 		numbers[row.Recipient] = row.Number
-		claims = append(claims, records.Claim{Output: row.Output, Reference: row.Reference, Name: columns[1][index].Reference, BankAccount: columns[2][index].Reference})
+		payee := office.Payee{Reference: row.Reference, Name: columns[1][index].Reference, BankAccount: columns[2][index].Reference}
+		claims = append(claims, records.Claim{Output: row.Output, Payee: payee})
 	}
 	slices.SortFunc(claims, func(a, b records.Claim) int { return cmp.Compare(a.Recipient, b.Recipient) })
 	return claims, numbers, nil
@@ -110,9 +105,8 @@ func (c *call) uploadSettlement() error {
 			}
 			id, err := tx.AddSettlement(name, claims)
 			subject = records.FormatSettlementSubject(id)
-			action := office.Action{Kind: ledger.KindRedeem, Outputs: ledger.SortOutputs(list.ListOutputs())}
 			request := records.Request{Subject: subject, Title: "Settlement " + name, SettlementID: id}
-			return cmp.Or(err, c.addRequest(tx, request, map[records.DocumentKind]any{records.DocumentAction: action}))
+			return cmp.Or(err, c.addRequest(tx, request, map[records.DocumentKind]any{records.DocumentAction: buildRedemption(claims)}))
 		})
 	}
 	if err != nil {
@@ -121,23 +115,21 @@ func (c *call) uploadSettlement() error {
 	return c.redirect(string(subject))
 }
 
-// useSettlement logs action on the settlement in the path, whose rows have names, and then calls use.
-func (c *call) useSettlement(action string, use func(*records.Tx, records.Settlement, []records.Claim) error) error {
-	return c.update(func(tx *records.Tx) error {
-		settlement, settlementError := tx.GetSettlement(c.getID())
-		claims, claimsError := tx.ListClaims(settlement.ID)
-		if err := errors.Join(settlementError, claimsError, c.logEvent(tx, action, "settlement "+settlement.Name)); err != nil {
-			return err
-		}
-		return use(tx, settlement, claims)
-	})
-}
-
-// showSettlement returns the handler of the template name.html.
+// showSettlement returns the handler of the template name.html. It logs the access, since the rows have names, and
+// shows no row as redeemed unless the approvers have signed all rows.
 func showSettlement(name string) func(*call) error {
 	return func(c *call) error {
 		data := make(page.Data)
-		err := c.useSettlement("opened", func(tx *records.Tx, settlement records.Settlement, claims []records.Claim) (err error) {
+		err := c.update(func(tx *records.Tx) error {
+			settlement, settlementError := tx.GetSettlement(c.getID())
+			claims, claimsError := tx.ListClaims(settlement.ID)
+			err := errors.Join(settlementError, claimsError, c.logEvent(tx, "opened", "settlement "+settlement.Name))
+			if err == nil && settlement.Redeemed.RowCount > 0 {
+				err = c.verifyClaims(tx, settlement.ID, claims)
+			}
+			if err != nil {
+				return err
+			}
 			data["Title"], data["Settlement"], data["Claims"] = "Settlement "+settlement.Name, settlement, claims
 			data["Activity"], err = c.getActivity(tx, records.FormatSettlementSubject(settlement.ID))
 			return err
@@ -149,27 +141,63 @@ func showSettlement(name string) func(*call) error {
 	}
 }
 
-// downloadBankFile sends one transfer for each row that the ledger has redeemed. Its contents never change.
-func (c *call) downloadBankFile() error {
-	var name string
-	var redeemed []records.Claim
-	err := c.useSettlement("downloaded the bank's file of", func(tx *records.Tx, settlement records.Settlement, claims []records.Claim) error {
-		if name, redeemed = settlement.Name, slices.DeleteFunc(claims, func(claim records.Claim) bool { return !claim.IsRedeemed }); len(redeemed) == 0 {
-			return errors.New("the ledger has redeemed no row of this settlement, so the bank has nothing to pay")
-		}
-		return tx.MarkExported(settlement.ID, c.user.Name)
-	})
-	if err != nil {
+// verifyClaims returns an error unless two approvers have signed claims, the rows of the settlement with id.
+func (c *call) verifyClaims(tx *records.Tx, id int64, claims []records.Claim) error {
+	requests, err := tx.ListRequests(records.FormatSettlementSubject(id))
+	if err != nil || len(requests) == 0 {
+		return cmp.Or(err, records.ErrNotFound)
+	}
+	proposal := new(office.Proposal)
+	if err := tx.ReadDocument(requests[0].ID, records.DocumentProposal, proposal); err != nil {
 		return err
 	}
-	return c.sendTable(name+" bank", func(output io.Writer) error {
-		writer, err := sheet.NewWriter(output, "name", "bank account", "amount", "currency", "reference", "account")
-		if err != nil {
-			return err
+	if err = proposal.VerifyPayeeApprovals(c.runner.Genesis); err == nil && !proposal.Equal(buildRedemption(claims)) {
+		err = errors.New("the settlement's rows are not those that the approvers signed")
+	}
+	if err != nil {
+		return fmt.Errorf("the records were modified, so pay nothing and tell the auditor: %w", err)
+	}
+	return nil
+}
+
+// buildRedemption returns the action that redeems claims, which are in ascending order of account.
+func buildRedemption(claims []records.Claim) office.Action {
+	action := office.Action{Kind: ledger.KindRedeem}
+	for _, claim := range claims {
+		action.Outputs, action.Payees = append(action.Outputs, claim.Output), append(action.Payees, claim.Payee)
+	}
+	return action
+}
+
+// exportSettlement returns the proposal file from which an approver's computer builds the bank file, and records the download.
+func (c *call) exportSettlement() (any, error) {
+	var encoded []byte
+	err := c.update(func(tx *records.Tx) error {
+		request, err := tx.GetRequest(c.getID())
+		if err != nil || request.SettlementID == 0 {
+			return cmp.Or(err, records.ErrNotFound)
+		} else if request.State != records.RequestExecuted {
+			return errors.New("the ledger has not executed this settlement, so the bank has nothing to pay")
 		}
-		for _, claim := range redeemed {
-			writer.WriteRow(claim.Name, claim.BankAccount, c.currency.Format(claim.Amount), c.currency.Code, claim.Reference, ledger.FormatAccount(claim.Recipient))
-		}
-		return writer.Flush()
+		return errors.Join(tx.ReadDocument(request.ID, records.DocumentProposal, (*json.RawMessage)(&encoded)),
+			tx.MarkExported(request.SettlementID, c.user.Name), c.logEvent(tx, "downloaded the bank's file of", request.Title))
 	})
+	return encoded, err
+}
+
+// listExportableSettlements returns approver.Inbox.Settlements.
+func listExportableSettlements(tx *records.Tx) (entries []approver.Settlement, _ error) {
+	settlements, err := tx.ListSettlements(maxListedRows)
+	if err != nil {
+		return nil, err
+	}
+	for _, settlement := range settlements {
+		requests, err := tx.ListRequests(records.FormatSettlementSubject(settlement.ID))
+		if err != nil {
+			return nil, err
+		} else if settlement.Redeemed.RowCount > 0 {
+			entries = append(entries, approver.Settlement{Entry: newEntry(requests[0]), ExportedBy: settlement.ExportedBy, ExportedAt: settlement.ExportedAt})
+		}
+	}
+	return entries, nil
 }

@@ -1,8 +1,11 @@
 package web
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -12,11 +15,81 @@ import (
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/office"
 	"github.com/bilvana/mixledger/internal/office/api/apitest"
+	"github.com/bilvana/mixledger/internal/office/console/approver"
 	"github.com/bilvana/mixledger/internal/office/console/records"
 )
 
 func buildSettlement(rows, rowCount, total string) []string {
 	return []string{"name", "shops", "file", "account,amount,reference,name,bank account\n" + rows, "rows", rowCount, "total", total + " XTS"}
+}
+
+func (s *site) downloadBankFile(requestID int) response {
+	return s.callInbox(0, http.MethodPost, fmt.Sprint("/requests/", requestID, "/bank"), "format", "csv")
+}
+
+func TestBankDetailsCannotChangeAfterTheFirstSignature(t *testing.T) {
+	runSite(t, 1, func(t *testing.T, s *site) {
+		var traffic bytes.Buffer
+		s.recordTraffic(&traffic)
+		form := buildSettlement("100008,10,INV-1,Bakery,KE00111\n", "1", "10")
+		s.submitForm("finance", "/settlements", form...)
+		s.editTask = func(task *approver.Task) { task.Action.Payees = nil }
+		s.reviewRequest(0, form[4:]...).require(http.StatusUnprocessableEntity, "a payee for each row")
+		s.editTask = nil
+		s.signReview(0, s.reviewRequest(0, form[4:]...).require(http.StatusOK, `10.00 XTS, to bank account KE00111 of "Bakery", reference "INV-1"`))
+		s.editTask = func(task *approver.Task) {
+			task.Proposal = bytes.ReplaceAll(task.Proposal, []byte("KE00111"), []byte("KE00666"))
+		}
+		s.reviewRequest(1, form[4:]...).require(http.StatusUnprocessableEntity, "was modified")
+		s.editTask = nil
+		s.signReview(1, s.reviewRequest(1, form[4:]...))
+		s.waitForJobs()
+		s.downloadBankFile(1).require(http.StatusOK, "Bakery,KE00111,10.00")
+		if text := traffic.String(); text == "" || strings.Contains(text, "Bakery") || strings.Contains(text, "KE00111") {
+			t.Errorf("the validator's %d bytes of requests are empty, or have a name or a bank account", len(text))
+		}
+
+		for expected, edit := range map[string]func(*office.Proposal){
+			"was modified": func(*office.Proposal) {},
+			"approver": func(proposal *office.Proposal) { // Other keys sign the same transactions, which the ledger has executed.
+				forged := *s.network.Genesis
+				forged.Roles.Approvers = []chain.Key{apitest.DerivePublicKey("payer"), apitest.DerivePublicKey("registrar")}
+				roleProof := proposal.RoleProof
+				proposal.Approvals, proposal.RoleProof = nil, nil
+				requireNoError(t, errors.Join(proposal.Approve(&forged, apitest.DeriveKey("payer")), proposal.Approve(&forged, apitest.DeriveKey("registrar"))))
+				proposal.RoleProof = roleProof
+			},
+		} {
+			s.update(func(tx *records.Tx) error {
+				var proposal office.Proposal
+				requireNoError(t, tx.ReadDocument(1, records.DocumentProposal, &proposal))
+				proposal.Payees[0].BankAccount += "6"
+				edit(&proposal)
+				return tx.WriteDocument(1, records.DocumentProposal, &proposal)
+			})
+			s.downloadBankFile(1).require(http.StatusUnprocessableEntity, expected).requireAbsent("KE001116")
+			s.sendRequest("finance", http.MethodGet, "/settlements/1/statements").require(http.StatusUnprocessableEntity, "the records were modified")
+		}
+	})
+}
+
+func TestStatementsAreRefusedForRowsThatNobodySigned(t *testing.T) {
+	runSite(t, 1, func(_ *testing.T, s *site) {
+		form := buildSettlement("100008,10,INV-1,Bakery,KE00111\n", "1", "10")
+		s.submitForm("finance", "/settlements", form...)
+		s.approveRequest(form[4:]...)
+		s.update(func(tx *records.Tx) error { // A second settlement has the first one's proposal and another bank account.
+			var proposal office.Proposal
+			claims, claimsError := tx.ListClaims(1)
+			claims[0].BankAccount = "KE00666"
+			readError := tx.ReadDocument(1, records.DocumentProposal, &proposal)
+			id, addError := tx.AddSettlement("copy", claims)
+			_, requestError := tx.AddRequest(records.Request{Subject: records.FormatSettlementSubject(id), State: records.RequestExecuted, SettlementID: id},
+				map[records.DocumentKind]any{records.DocumentProposal: &proposal})
+			return errors.Join(claimsError, readError, addError, requestError, tx.SetClaimOutcomes(id, proposal.Outputs, []string{""}))
+		})
+		s.sendRequest("finance", http.MethodGet, "/settlements/2/statements").require(http.StatusUnprocessableEntity, "not those that the approvers signed")
+	})
 }
 
 func TestBankPaysOnlyWhatWasRedeemedAndOnlyOnce(t *testing.T) {
@@ -25,7 +98,7 @@ func TestBankPaysOnlyWhatWasRedeemedAndOnlyOnce(t *testing.T) {
 		s.requireRefusal("row 2: the bank account is empty", "finance", "/settlements", buildSettlement("100008,10,INV-1,Bakery,\n", "1", "10")...)
 		s.submitForm("finance", "/settlements", first...)
 		s.requireRefusal("reference INV-1 already", "finance", "/settlements", first...)
-		s.requireRefusal("nothing to pay", "finance", "/settlements/1/bank")
+		s.downloadBankFile(1).require(http.StatusUnprocessableEntity, "nothing to pay")
 		s.reviewRequest(0, "rows", "3", "total", "240 XTS").require(http.StatusUnprocessableEntity, "total differs")
 		for index := range s.inboxes {
 			s.signReview(index, s.reviewRequest(index, first[4:]...).require(http.StatusOK, "Total 20040.00 XTS", "Account 100202, 30.00 XTS"))
@@ -37,9 +110,9 @@ func TestBankPaysOnlyWhatWasRedeemedAndOnlyOnce(t *testing.T) {
 		s.startConsole()
 		s.waitForJobs()
 		s.requirePaid(-10, 0, -30)
-		s.sendRequest("finance", http.MethodPost, "/settlements/1/bank", "format", "csv").
+		s.downloadBankFile(1).
 			require(http.StatusOK, "Bakery,00111,10.00,XTS,INV-1,100008 Market,00333,30.00,XTS,INV-3,100202").requireAbsent("Grocer")
-		s.requirePage("auditor", "/settlements/1", "finance downloaded the bank's file", "Rejected insufficient funds")
+		s.requirePage("auditor", "/settlements/1", "approver-1 downloaded the bank's file", "Rejected insufficient funds")
 		s.requirePage("finance", "/settlements/1/statements", "Statement for Bakery", "to be paid to the bank account 00111", "Neither removed")
 
 		// Only the rejected row may come again under its reference. Under a new one, the ledger rejects an equal row.
@@ -49,7 +122,7 @@ func TestBankPaysOnlyWhatWasRedeemedAndOnlyOnce(t *testing.T) {
 		s.reviewRequest(0, second[4:]...).require(http.StatusOK, "Account 100008: the bank account changes from 00111 to 00999")
 		s.approveRequest(second[4:]...)
 		s.requirePaid(-10, -20, -30)
-		s.sendRequest("finance", http.MethodPost, "/settlements/2/bank", "format", "csv").require(http.StatusOK, "Grocer").requireAbsent("Bakery")
+		s.downloadBankFile(2).require(http.StatusOK, "Grocer").requireAbsent("Bakery")
 	})
 }
 
@@ -104,7 +177,7 @@ func TestBankPaysWhatWasRedeemedBeforeAnApproverWasRevoked(t *testing.T) {
 		s.startConsole()
 		s.waitForJobs()
 		s.requirePaid(-10, 0)
-		s.sendRequest("finance", http.MethodPost, "/settlements/1/bank", "format", "csv").require(http.StatusOK, "Bakery").requireAbsent("Grocer")
+		s.downloadBankFile(1).require(http.StatusOK, "Bakery").requireAbsent("Grocer")
 		s.requirePage("finance", "/settlements/1", "Rejected an approver's key was revoked")
 		s.submitForm("finance", "/settlements", buildSettlement("100105,20,INV-2,Grocer,00222\n", "1", "20")...)
 	})
