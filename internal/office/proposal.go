@@ -251,9 +251,14 @@ func (p *Proposal) assembleTransactions() ([]ledger.Transaction, error) {
 // DecodeProposal parses a proposal and verifies its approvals against genesis.
 func DecodeProposal(genesis *chain.Genesis, data []byte) (*Proposal, error) {
 	proposal := new(Proposal)
-	switch err := textfile.DecodeJSON(data, proposal); {
-	case err != nil:
-		return nil, fmt.Errorf("not a proposal file: %w", err)
+	return verifyDecoded(genesis, proposal, textfile.DecodeJSON(data, proposal))
+}
+
+// verifyDecoded returns proposal if it was decoded without decodeError, and its approvals are valid.
+func verifyDecoded(genesis *chain.Genesis, proposal *Proposal, decodeError error) (*Proposal, error) {
+	switch {
+	case decodeError != nil:
+		return nil, fmt.Errorf("not a proposal file: %w", decodeError)
 	case proposal.Format < 1 || proposal.Format > proposalFormat:
 		return nil, fmt.Errorf("format is %d, expected %d", proposal.Format, proposalFormat)
 	case proposal.ChainID != genesis.ID():

@@ -22,7 +22,7 @@ func (s *Server) sendBankFile(writer http.ResponseWriter, request *http.Request)
 	if err := s.callConsole(ctx, http.MethodPost, "/approvals/"+request.PathValue("id")+"/bank", nil, &encoded); err != nil {
 		return err
 	}
-	proposal, err := office.DecodeProposal(s.Genesis, encoded)
+	proposal, err := office.UnpackProposal(s.Genesis, encoded)
 	if err == nil {
 		err = proposal.VerifyPayeeApprovals(s.Genesis)
 	}

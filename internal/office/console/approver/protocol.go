@@ -2,6 +2,7 @@ package approver
 
 import (
 	"crypto/ed25519"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -17,9 +18,9 @@ import (
 //
 //	GET  /approvals                Inbox
 //	GET  /approvals/ID             Task
-//	POST /approvals/ID             the proposal file, with the caller's approval last
+//	POST /approvals/ID             the packed proposal, with the caller's approval last
 //	POST /approvals/ID/decline     the reason, as text
-//	POST /approvals/ID/bank        returns the proposal file of an executed settlement, and logs the download
+//	POST /approvals/ID/bank        returns the packed proposal of an executed settlement, and logs the download
 //
 // Each call has the header "Authorization: Approver KEY TIME SIGNATURE".
 
@@ -60,14 +61,41 @@ type Settlement struct {
 // Task is what the console asks an approver to sign.
 type Task struct {
 	Entry
-	// Proposal is the proposal file, once it has the first approval.
+	// Proposal is the packed proposal, once it has the first approval.
 	Proposal []byte `json:"proposal,omitempty"`
 	// Action is set otherwise. It lacks what the first approver reads from the ledger: the approval that a correction
 	// replaces, the refund of a reversal, and the current key of an account.
-	Action       office.Action `json:"action,omitzero"`
+	Action       office.Action `json:"-"`
 	IsCorrection bool          `json:"is_correction"`
 	// Warnings names the shops of a settlement whose bank accounts are new. They are the console's own statement.
 	Warnings []string `json:"warnings,omitempty"`
+}
+
+// encodedTask is the JSON of a Task, with its action in the packed form.
+type encodedTask struct {
+	*taskFields
+	PackedAction []byte `json:"action"`
+}
+
+// taskFields is Task without its methods.
+type taskFields Task
+
+// MarshalJSON implements json.Marshaler.
+func (t Task) MarshalJSON() ([]byte, error) {
+	packed, err := t.Action.MarshalBinary()
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(encodedTask{(*taskFields)(&t), packed})
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (t *Task) UnmarshalJSON(data []byte) error {
+	encoded := encodedTask{taskFields: (*taskFields)(t)}
+	if err := json.Unmarshal(data, &encoded); err != nil {
+		return err
+	}
+	return t.Action.UnmarshalBinary(encoded.PackedAction)
 }
 
 // IsCompletion reports whether signed is what an approver's computer makes of the Task.Action requested.

@@ -28,7 +28,7 @@ var signableKinds = []ledger.Kind{
 func (s *Server) decodeTask(task Task) (proposal *office.Proposal, err error) {
 	proposal = &office.Proposal{Action: task.Action}
 	if task.Proposal != nil {
-		if proposal, err = office.DecodeProposal(s.Genesis, task.Proposal); err != nil {
+		if proposal, err = office.UnpackProposal(s.Genesis, task.Proposal); err != nil {
 			return nil, err
 		}
 	}

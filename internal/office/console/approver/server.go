@@ -184,9 +184,9 @@ func (s *Server) signReview(request *http.Request) (string, page.Data, error) {
 	if err := proposal.Approve(s.Genesis, s.Key); err != nil {
 		return "", nil, err
 	}
-	encoded, err := json.Marshal(proposal)
+	encoded, err := proposal.MarshalBinary()
 	if err == nil { // No signature leaves this computer unless the second approver would accept the file.
-		_, err = office.DecodeProposal(s.Genesis, encoded)
+		_, err = office.UnpackProposal(s.Genesis, encoded)
 	}
 	if err != nil {
 		return "", nil, err

@@ -8,7 +8,6 @@ import (
 	"github.com/bilvana/mixledger/internal/office/api"
 	"github.com/bilvana/mixledger/internal/office/console/records"
 	"github.com/bilvana/mixledger/internal/office/enrolment"
-	"github.com/bilvana/mixledger/internal/office/payout"
 )
 
 // checkRequest sends a payout file to the approvers, or back to its author if the ledger would reject it.
@@ -45,7 +44,7 @@ func (a *attempt) checkRequest(ctx context.Context) error {
 func (a *attempt) submitRequest(ctx context.Context) error {
 	var request records.Request
 	var proposal office.Proposal
-	var rows []payout.Row
+	var rows records.FileRows
 	var phone enrolment.Request
 	err := a.store.View(ctx, func(tx *records.Tx) (err error) {
 		request, err = tx.GetRequest(a.TargetID)

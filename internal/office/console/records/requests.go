@@ -1,12 +1,19 @@
 package records
 
 import (
+	"encoding"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/ncruces/go-sqlite3"
+
+	"github.com/bilvana/mixledger/internal/base/wire"
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/office/payout"
 )
 
 // RequestState is the progress of a request. A subject has at most one request in the first four states.
@@ -58,14 +65,14 @@ func (r *Request) listFields() []any {
 		&r.FirstApprover, &r.SecondApprover}
 }
 
-// DocumentKind names one of the JSON values that belong to a request.
+// DocumentKind names one of the values that belong to a request.
 type DocumentKind string
 
 // The kinds, and their types.
 const (
 	DocumentAction   DocumentKind = "action"   // office.Action, as far as the console knows it
 	DocumentProposal DocumentKind = "proposal" // office.Proposal, once it has a signature
-	DocumentRows     DocumentKind = "rows"     // []payout.Row of a payout file
+	DocumentRows     DocumentKind = "rows"     // FileRows
 	DocumentReview   DocumentKind = "review"   // what the author of a payout file reads
 	DocumentPhone    DocumentKind = "phone"    // enrolment.Request of the phone that replaces a lost one
 )
@@ -107,22 +114,60 @@ func (t *Tx) ListWaitingRequests() ([]Request, error) {
 	return queryRows(t, (*Request).listFields, selectRequest+`WHERE state = 'waiting' ORDER BY id`)
 }
 
-// WriteDocument stores document as JSON, in place of the request's earlier one of kind.
-func (t *Tx) WriteDocument(requestID int64, kind DocumentKind, document any) error {
-	encoded, err := json.Marshal(document)
+// WriteDocument stores document in place of the request's earlier one of kind: in binary if it has that form, or else as JSON.
+func (t *Tx) WriteDocument(requestID int64, kind DocumentKind, document any) (err error) {
+	var encoded []byte
+	if marshaler, isBinary := document.(encoding.BinaryMarshaler); isBinary {
+		encoded, err = marshaler.MarshalBinary()
+	} else {
+		encoded, err = json.Marshal(document)
+	}
 	if err != nil {
 		return err
 	}
 	return t.execute(`REPLACE INTO request_documents VALUES (?, ?, ?)`, requestID, kind, encoded)
 }
 
+// GetDocument returns the request's encoded document of kind.
+func (t *Tx) GetDocument(requestID int64, kind DocumentKind) ([]byte, error) {
+	return queryValue[[]byte](t, `SELECT contents FROM request_documents WHERE request_id = ? AND kind = ?`, requestID, kind)
+}
+
 // ReadDocument decodes the request's document of kind into document, which stays unchanged if there is none.
 func (t *Tx) ReadDocument(requestID int64, kind DocumentKind, document any) error {
-	encoded, err := queryValue[[]byte](t, `SELECT json FROM request_documents WHERE request_id = ? AND kind = ?`, requestID, kind)
+	encoded, err := t.GetDocument(requestID, kind)
 	if errors.Is(err, ErrNotFound) {
 		return nil
 	} else if err != nil {
 		return err
+	} else if unmarshaler, isBinary := document.(encoding.BinaryUnmarshaler); isBinary {
+		return unmarshaler.UnmarshalBinary(encoded)
 	}
 	return json.Unmarshal(encoded, document)
+}
+
+// FileRows holds the rows of a payout file.
+type FileRows []payout.Row
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (f FileRows) MarshalBinary() ([]byte, error) {
+	encoded := binary.AppendUvarint(nil, uint64(len(f)))
+	for _, row := range f {
+		encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, uint64(row.Number)), uint64(row.Recipient))
+		encoded = wire.AppendSized(binary.AppendUvarint(encoded, row.Amount), []byte(row.Reference))
+	}
+	return encoded, nil
+}
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (f *FileRows) UnmarshalBinary(data []byte) error {
+	reader := wire.NewReader(data)
+	*f = wire.ReadList(reader, len(data), func(reader *wire.Reader) payout.Row {
+		return payout.Row{
+			Number:    int(reader.Bounded(math.MaxInt32)),
+			Output:    ledger.Output{Recipient: uint32(reader.Bounded(math.MaxUint32)), Amount: reader.Uvarint()},
+			Reference: string(reader.Sized(len(data))),
+		}
+	})
+	return reader.Finish()
 }

@@ -145,7 +145,7 @@ CREATE UNIQUE INDEX open_requests ON requests (subject) WHERE state IN ('draft',
 CREATE TABLE request_documents (
   request_id INTEGER NOT NULL REFERENCES requests,
   kind TEXT NOT NULL,
-  json BLOB NOT NULL,
+  contents BLOB NOT NULL,
   PRIMARY KEY (request_id, kind)
 ) STRICT;
 

@@ -1,7 +1,6 @@
 package web
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -94,7 +93,8 @@ func (c *call) getTask() (any, error) {
 			}
 		}
 		if request.FirstApprover != "" {
-			return tx.ReadDocument(request.ID, records.DocumentProposal, (*json.RawMessage)(&task.Proposal))
+			task.Proposal, err = tx.GetDocument(request.ID, records.DocumentProposal)
+			return err
 		}
 		if request.PayoutID != 0 {
 			record, err := tx.GetPayout(request.PayoutID)
@@ -112,7 +112,7 @@ func (c *call) addApproval() (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	proposal, err := office.DecodeProposal(c.runner.Genesis, data)
+	proposal, err := office.UnpackProposal(c.runner.Genesis, data)
 	if err != nil {
 		return nil, err
 	}
@@ -132,11 +132,11 @@ func (c *call) addApproval() (any, error) {
 		}
 	}
 	return nil, c.update(func(tx *records.Tx) error {
-		var stored struct{ Approvals []office.Approval }
+		var stored office.Proposal
 		if err := tx.ReadDocument(c.getID(), records.DocumentProposal, &stored); err != nil {
 			return err
 		}
-		// Equal signatures imply equal contents, since DecodeProposal has verified both.
+		// Equal signatures imply equal contents, since UnpackProposal has verified both.
 		isStored := func(count int) bool {
 			return len(stored.Approvals) >= count && (count == 0 || reflect.DeepEqual(stored.Approvals[:count], proposal.Approvals[:count]))
 		}

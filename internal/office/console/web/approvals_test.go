@@ -2,7 +2,6 @@ package web
 
 import (
 	"bytes"
-	"encoding/json"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -67,11 +66,11 @@ func TestDeclinedOrWithdrawnRequestTakesNoSignature(t *testing.T) {
 	})
 }
 
-// encodeProposal returns the proposal file of action with the signature of approver-1.
+// encodeProposal returns the packed proposal of action with the signature of approver-1.
 func (s *site) encodeProposal(action office.Action, validity time.Duration) []byte {
 	proposal := office.NewProposal(s.network.Genesis, action, time.Now().Add(validity))
 	requireNoError(s.t, proposal.Approve(s.network.Genesis, apitest.DeriveKey("approver-1")))
-	encoded, err := json.Marshal(proposal)
+	encoded, err := proposal.MarshalBinary()
 	requireNoError(s.t, err)
 	return encoded
 }

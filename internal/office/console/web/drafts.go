@@ -75,7 +75,7 @@ func (c *call) addDraft(tx *records.Tx, record records.Payout, source string, li
 		return request, err
 	}
 	err := c.addRequest(tx, request, map[records.DocumentKind]any{
-		records.DocumentAction: office.NewPayoutAction(record.Name, []uint32{account}, list), records.DocumentRows: list.Rows, records.DocumentReview: summary,
+		records.DocumentAction: office.NewPayoutAction(record.Name, []uint32{account}, list), records.DocumentRows: records.FileRows(list.Rows), records.DocumentReview: summary,
 	})
 	if err != nil {
 		return request, err

@@ -2,7 +2,6 @@ package web
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -169,7 +168,7 @@ func buildRedemption(claims []records.Claim) office.Action {
 	return action
 }
 
-// exportSettlement returns the proposal file from which an approver's computer builds the bank file, and records the download.
+// exportSettlement returns the packed proposal from which an approver's computer builds the bank file, and records the download.
 func (c *call) exportSettlement() (any, error) {
 	var encoded []byte
 	err := c.update(func(tx *records.Tx) error {
@@ -179,8 +178,8 @@ func (c *call) exportSettlement() (any, error) {
 		} else if request.State != records.RequestExecuted {
 			return errors.New("the ledger has not executed this settlement, so the bank has nothing to pay")
 		}
-		return errors.Join(tx.ReadDocument(request.ID, records.DocumentProposal, (*json.RawMessage)(&encoded)),
-			tx.MarkExported(request.SettlementID, c.user.Name), c.logEvent(tx, "downloaded the bank's file of", request.Title))
+		encoded, err = tx.GetDocument(request.ID, records.DocumentProposal)
+		return errors.Join(err, tx.MarkExported(request.SettlementID, c.user.Name), c.logEvent(tx, "downloaded the bank's file of", request.Title))
 	})
 	return encoded, err
 }
