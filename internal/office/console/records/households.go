@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/ncruces/go-sqlite3"
@@ -91,29 +92,41 @@ func (t *Tx) SaveHouseholds(households []*Household) (refusals map[int]error, _ 
 	if err != nil {
 		return nil, err
 	}
-	insert, err := t.tx.Prepare(`INSERT OR IGNORE INTO households (reference, normalized_reference, name, search_text, account) VALUES (?, ?, ?, ?, ?)`)
+	lastID, err := queryValue[int64](t, `SELECT coalesce(max(id), 0) FROM households`)
 	if err != nil {
 		return nil, err
 	}
-	defer insert.Close()
+	var added []*Household
 	refusals = make(map[int]error)
 	for index, household := range households {
 		stored, isKnown := known[index]
 		switch household.ID = stored.ID; {
 		case !isKnown:
-			result, err := insert.Exec(household.Reference, payout.NormalizeReference(household.Reference), household.Name, household.buildSearchText(), household.Account)
-			if err != nil {
-				return nil, err
-			}
-			if rowCount, _ := result.RowsAffected(); rowCount == 0 { // SQLite's results have no errors.
-				refusals[index] = fmt.Errorf("account %s belongs to another household", ledger.FormatAccount(*household.Account))
-			} else {
-				household.ID, _ = result.LastInsertId()
-			}
+			added = append(added, household)
+			household.ID = lastID + int64(len(added))
 		case stored.Name != household.Name && foldText(stored.Name) != foldText(household.Name):
 			refusals[index] = fmt.Errorf("household %s is enrolled under another name", household.Reference)
 		case household.Account != nil && (stored.Account == nil || *stored.Account != *household.Account):
 			refusals[index] = fmt.Errorf("household %s is enrolled without the account %s", household.Reference, ledger.FormatAccount(*household.Account))
+		}
+	}
+	rowCount, err := insertRows(t, `INSERT OR IGNORE INTO households (id, reference, normalized_reference, name, search_text, account)`, added, func(h *Household) []any {
+		var account any
+		if h.Account != nil {
+			account = int64(*h.Account)
+		}
+		return []any{h.ID, h.Reference, payout.NormalizeReference(h.Reference), h.Name, h.buildSearchText(), account}
+	})
+	if err != nil || rowCount == int64(len(added)) {
+		return refusals, err
+	}
+	insertedIDs, err := queryRows(t, func(id *int64) []any { return []any{id} }, `SELECT id FROM households WHERE id > ? ORDER BY id`, lastID)
+	if err != nil {
+		return nil, err
+	}
+	for index, household := range households {
+		if _, isInserted := slices.BinarySearch(insertedIDs, household.ID); household.ID > lastID && !isInserted {
+			household.ID, refusals[index] = 0, fmt.Errorf("account %s belongs to another household", ledger.FormatAccount(*household.Account))
 		}
 	}
 	return refusals, nil

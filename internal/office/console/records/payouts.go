@@ -106,6 +106,12 @@ func (t *Tx) ListRows(payoutID int64) ([]Row, error) {
 	return queryRows(t, (*Row).listFields, selectRow+`WHERE payout_id = ? ORDER BY account`, payoutID)
 }
 
+// ListOutputs returns the rows of the payout with payoutID that are not removed, by account.
+func (t *Tx) ListOutputs(payoutID int64) ([]ledger.Output, error) {
+	return queryRows(t, func(o *ledger.Output) []any { return []any{&o.Recipient, &o.Amount} },
+		`SELECT account, amount FROM payout_rows WHERE payout_id = ? AND status != ? ORDER BY account`, payoutID, StatusRemoved)
+}
+
 // ListExceptions returns the first count rows of the payout with payoutID that have a reason for not being paid.
 func (t *Tx) ListExceptions(payoutID int64, count int) ([]Row, error) {
 	return queryRows(t, (*Row).listFields, selectRow+`WHERE payout_id = ? AND reason != '' ORDER BY account LIMIT ?`, payoutID, count)
@@ -118,8 +124,8 @@ func (t *Tx) GetRow(payoutID int64, account uint32) (Row, error) {
 
 // SaveRows stores changed, which replace the rows of the same accounts, and the IsClosed and CheckedAt of record.
 func (t *Tx) SaveRows(record Payout, changed []Row) error {
-	err := executeEach(t, `REPLACE INTO payout_rows VALUES (?, ?, ?, ?, ?, ?, ?)`, changed, func(row Row) []any {
-		return []any{record.ID, row.Recipient, row.Amount, row.Number, row.Reference, row.Status, row.Reason}
+	_, err := insertRows(t, `REPLACE INTO payout_rows`, changed, func(row Row) []any {
+		return []any{record.ID, int64(row.Recipient), int64(row.Amount), int64(row.Number), row.Reference, string(row.Status), row.Reason}
 	})
 	return errors.Join(err, t.execute(`UPDATE payouts SET is_closed = ?, checked_at = ? WHERE id = ?`, record.IsClosed, record.CheckedAt, record.ID),
 		t.updateSubtotals(record.ID))

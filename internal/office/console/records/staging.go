@@ -24,7 +24,11 @@ func (t *Tx) StageRow(payoutID int64, reference string, amount uint64) (isChange
 		statement = `INSERT INTO staged_rows VALUES (?, ?, ?, ?) ON CONFLICT DO UPDATE SET amount = excluded.amount WHERE amount != excluded.amount`
 		arguments = append(arguments, amount, household.Reference)
 	}
-	result, err := t.tx.Exec(statement, arguments...)
+	prepared, err := t.prepare(statement)
+	if err != nil {
+		return false, err
+	}
+	result, err := prepared.Exec(arguments...)
 	if err != nil {
 		return false, err
 	}

@@ -17,6 +17,8 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/ncruces/go-sqlite3"
 	"github.com/ncruces/go-sqlite3/driver"
@@ -91,7 +93,7 @@ func openDatabase(directory string, key ed25519.PrivateKey) (_ *Store, err error
 		return nil, err
 	}
 	store.database, err = driver.Open(uri, func(connection *sqlite3.Conn) error {
-		return connection.Exec(fmt.Sprintf(`PRAGMA hexkey = '%s'; PRAGMA journal_mode = wal; PRAGMA synchronous = full;
+		return connection.Exec(fmt.Sprintf(`PRAGMA hexkey = '%s'; PRAGMA page_size = 16384; PRAGMA journal_mode = wal; PRAGMA synchronous = full;
 			PRAGMA foreign_keys = on; PRAGMA temp_store = memory; PRAGMA cache_size = -32000`, store.deriveDatabaseKey()))
 	})
 	if err != nil {
@@ -130,7 +132,11 @@ func formatURI(path string) (string, error) {
 func (s *Store) Close() error { return s.database.Close() }
 
 // Tx is a transaction. All reads and writes are its methods, so that a change, its job and its log entry are atomic.
-type Tx struct{ tx *sql.Tx }
+type Tx struct {
+	tx *sql.Tx
+	// statements holds what prepare has compiled. They are closed with tx.
+	statements map[string]*sql.Stmt
+}
 
 // Update runs change in a transaction, which is durable once Update returns nil, and has no effect otherwise.
 func (s *Store) Update(ctx context.Context, change func(*Tx) error) error {
@@ -154,7 +160,7 @@ func (s *Store) runTransaction(ctx context.Context, options *sql.TxOptions, run 
 		return err
 	}
 	defer func() { _ = tx.Rollback() }() // It has no effect after Commit.
-	if err := run(&Tx{tx}); err != nil {
+	if err := run(&Tx{tx, make(map[string]*sql.Stmt)}); err != nil {
 		return err
 	}
 	return tx.Commit()
@@ -165,13 +171,46 @@ func (t *Tx) execute(statement string, arguments ...any) error {
 	return err
 }
 
+// prepare compiles statement once for each transaction.
+func (t *Tx) prepare(statement string) (prepared *sql.Stmt, err error) {
+	if prepared = t.statements[statement]; prepared == nil {
+		prepared, err = t.tx.Prepare(statement)
+		t.statements[statement] = prepared
+	}
+	return prepared, err
+}
+
+// insertRows executes "insertion VALUES ..." for items, many in each statement, and returns the number of changed rows.
+// listValues returns the columns of an item.
+func insertRows[T any](t *Tx, insertion string, items []T, listValues func(T) []any) (rowCount int64, _ error) {
+	const batchSize = 64
+	var values []any
+	for batch := range slices.Chunk(items, batchSize) {
+		values = values[:0]
+		for _, item := range batch {
+			values = append(values, listValues(item)...)
+		}
+		tuple := "(?" + strings.Repeat(",?", len(values)/len(batch)-1) + ")"
+		prepared, err := t.prepare(insertion + " VALUES " + tuple + strings.Repeat(","+tuple, len(batch)-1))
+		if err != nil {
+			return 0, err
+		}
+		result, err := prepared.Exec(values...)
+		if err != nil {
+			return 0, err
+		}
+		count, _ := result.RowsAffected() // SQLite's results have no errors.
+		rowCount += count
+	}
+	return rowCount, nil
+}
+
 // executeEach executes statement once for each of items, with the arguments that listArguments returns.
 func executeEach[T any](t *Tx, statement string, items []T, listArguments func(T) []any) error {
-	prepared, err := t.tx.Prepare(statement)
+	prepared, err := t.prepare(statement)
 	if err != nil {
 		return err
 	}
-	defer prepared.Close()
 	for _, item := range items {
 		if _, err := prepared.Exec(listArguments(item)...); err != nil {
 			return err
@@ -188,9 +227,11 @@ func queryRows[T any](t *Tx, listFields func(*T) []any, query string, arguments 
 	}
 	defer rows.Close()
 	var items []T
+	var item, zero T
+	fields := listFields(&item)
 	for rows.Next() {
-		var item T
-		if err := rows.Scan(listFields(&item)...); err != nil {
+		item = zero
+		if err := rows.Scan(fields...); err != nil {
 			return nil, err
 		}
 		items = append(items, item)
@@ -200,7 +241,10 @@ func queryRows[T any](t *Tx, listFields func(*T) []any, query string, arguments 
 
 // queryRow is queryRows for one row. It returns ErrNotFound if there is none.
 func queryRow[T any](t *Tx, listFields func(*T) []any, query string, arguments ...any) (item T, err error) {
-	err = t.tx.QueryRow(query, arguments...).Scan(listFields(&item)...)
+	prepared, err := t.prepare(query)
+	if err == nil {
+		err = prepared.QueryRow(arguments...).Scan(listFields(&item)...)
+	}
 	return item, err
 }
 

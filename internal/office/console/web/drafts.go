@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/office"
@@ -95,17 +96,6 @@ func selectPayout(tx *records.Tx, correctedID int64, name string) (records.Payou
 	return record, err
 }
 
-// listOutputs returns the rows of the payout with id that are not removed, by account.
-func listOutputs(tx *records.Tx, id int64) (outputs []ledger.Output, _ error) {
-	rows, err := tx.ListRows(id)
-	for _, row := range rows {
-		if row.Status != records.StatusRemoved {
-			outputs = append(outputs, row.Output)
-		}
-	}
-	return outputs, err
-}
-
 // buildReview compares list with the register, and with the rows of record or else of the latest approved payout.
 func buildReview(tx *records.Tx, record records.Payout, source string, list *payout.List) (review, error) {
 	outputs := ledger.SortOutputs(list.ListOutputs())
@@ -118,14 +108,19 @@ func buildReview(tx *records.Tx, record records.Payout, source string, list *pay
 	if err := errors.Join(referencesError, payoutsError); err != nil {
 		return summary, err
 	}
-	isEnrolled := make(map[string]bool, len(references))
-	for _, reference := range references {
-		isEnrolled[payout.NormalizeReference(reference)] = true
-	}
+	getEnrolled := sync.OnceValue(func() map[string]bool { // Only a row with another reference than its household's needs it.
+		isEnrolled := make(map[string]bool, len(references))
+		for _, reference := range references {
+			isEnrolled[payout.NormalizeReference(reference)] = true
+		}
+		return isEnrolled
+	})
 	for _, row := range list.Rows {
 		doubt := "belongs to no enrolled household"
 		if reference, hasHousehold := references[row.Recipient]; hasHousehold {
-			if named := payout.NormalizeReference(row.Reference); named == payout.NormalizeReference(reference) || !isEnrolled[named] {
+			if row.Reference == reference {
+				continue
+			} else if named := payout.NormalizeReference(row.Reference); named == payout.NormalizeReference(reference) || !getEnrolled()[named] {
 				continue
 			}
 			doubt = fmt.Sprintf("belongs to household %s, but the row names household %s", reference, row.Reference)
@@ -141,7 +136,7 @@ func buildReview(tx *records.Tx, record records.Payout, source string, list *pay
 		return summary, nil
 	}
 	baseline := payouts[index]
-	before, err := listOutputs(tx, baseline.ID)
+	before, err := tx.ListOutputs(baseline.ID)
 	summary.Comparison, summary.BaselineID, summary.BaselineTotal = office.CompareRows(baseline.Name, before, outputs), baseline.ID, baseline.Subtotals.Sum().Total
 	summary.Comparison.Changes = summary.Comparison.Changes[:min(len(summary.Comparison.Changes), maxListedRows)]
 	return summary, err
@@ -167,7 +162,7 @@ func (c *call) downloadChanges() error {
 		} else if !request.State.IsOpen() || summary.Comparison == nil {
 			return records.ErrNotFound
 		}
-		before, err := listOutputs(tx, summary.BaselineID)
+		before, err := tx.ListOutputs(summary.BaselineID)
 		action.Replaces = &office.ReplacedApproval{Outputs: before}
 		return err
 	})

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/bilvana/mixledger/internal/base/parallel"
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/office/console/page"
 	"github.com/bilvana/mixledger/internal/office/console/records"
@@ -89,16 +90,20 @@ func (c *call) checkRegister(rows []*importedRow) {
 			}
 		}
 	})
-	firstRows := make(map[any]int)
-	markRepeat := func(row *importedRow, key any, label string) {
-		if firstRows[key] = cmp.Or(firstRows[key], row.number); firstRows[key] != row.number {
-			row.problem = cmp.Or(row.problem, fmt.Errorf("row %d has the same %s", firstRows[key], label))
+	households, phones := make(map[string]int, len(rows)), make(map[chain.Key]int)
+	for _, row := range rows {
+		if markRepeat(households, row, payout.NormalizeReference(row.Reference), "household"); row.code != "" {
+			markRepeat(phones, row, row.request.AccountKey, "phone")
 		}
 	}
-	for _, row := range rows {
-		if markRepeat(row, payout.NormalizeReference(row.Reference), "household"); row.code != "" {
-			markRepeat(row, row.request.AccountKey, "phone")
-		}
+}
+
+// markRepeat gives row a problem if firstRows has key, which label describes, and otherwise adds the row's number there.
+func markRepeat[K comparable](firstRows map[K]int, row *importedRow, key K, label string) {
+	if number, isRepeated := firstRows[key]; isRepeated {
+		row.problem = cmp.Or(row.problem, fmt.Errorf("row %d has the same %s", number, label))
+	} else {
+		firstRows[key] = row.number
 	}
 }
 
