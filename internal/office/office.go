@@ -37,6 +37,11 @@ type Office struct {
 	Key    ed25519.PrivateKey
 	// Timeout is the longest wait without progress.
 	Timeout time.Duration
+	// AcceptsRecentBlock lets the review of a payout use the latest block in place of waiting for the next, if this
+	// machine's clock shows that no later one is overdue. It is for an action that its author has declared a correction,
+	// since the ledger itself keeps the rows that are paid meanwhile. For any other it would let a new week's file pass
+	// under the name of a payout that the next block pays (journal/console-speed.md).
+	AcceptsRecentBlock bool
 	// OnProgress, if set, receives the number of rows of a stage that have an outcome.
 	OnProgress func(stage string, doneCount, totalCount int)
 }

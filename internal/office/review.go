@@ -91,7 +91,9 @@ func (o *Office) checkKnownHeight(ctx context.Context, action Action) error {
 // the ledger rejects an approval that was signed without it.
 func (o *Office) reviewPayout(ctx context.Context, name string) (api.Payout, error) {
 	record, err := o.Client.GetPayout(ctx, payout.DeriveID(name))
-	if err != nil || !record.IsApproved() {
+	// A block is saved before its slot ends, so the latest one is under two intervals old.
+	isRecent := time.Since(record.Block.Time) < 2*o.Client.Genesis.Parameters.BlockInterval
+	if err != nil || !record.IsApproved() || o.AcceptsRecentBlock && isRecent {
 		return record, err
 	}
 	return o.getCurrentPayout(ctx, name)

@@ -48,8 +48,17 @@ func (s *Server) reviewProposal(ctx context.Context, proposal *office.Proposal, 
 		return nil, nil, err
 	}
 	defer client.Close()
-	session := &office.Office{Client: client, Key: s.Key}
-	roles, rolesError := client.GetRoles(ctx)
+	session := &office.Office{Client: client, Key: s.Key, AcceptsRecentBlock: isCorrection || proposal.Replaces != nil}
+	reviewed, notes, err := s.compareWithLedger(ctx, session, proposal, isCorrection)
+	if err != nil && session.AcceptsRecentBlock { // Only a current block justifies a refusal.
+		session.AcceptsRecentBlock = false
+		return s.compareWithLedger(ctx, session, proposal, isCorrection)
+	}
+	return reviewed, notes, err
+}
+
+func (s *Server) compareWithLedger(ctx context.Context, session *office.Office, proposal *office.Proposal, isCorrection bool) (*office.Proposal, []string, error) {
+	roles, rolesError := session.Client.GetRoles(ctx)
 	now, timeError := session.GetTime(ctx)
 	if err := cmp.Or(rolesError, timeError); err != nil {
 		return nil, nil, err
@@ -59,7 +68,7 @@ func (s *Server) reviewProposal(ctx context.Context, proposal *office.Proposal, 
 		if err != nil {
 			return nil, nil, err
 		}
-		action.KnownHeight = cmp.Or(action.KnownHeight, client.GetVerifiedHeight())
+		action.KnownHeight = cmp.Or(action.KnownHeight, session.Client.GetVerifiedHeight())
 		proposal = office.NewProposal(s.Genesis, action, now.Add(validity))
 	} else if proposal.ExpirySlot == 0 || proposal.ExpirySlot > s.Genesis.GetSlot(now.Add(maxValidity)) {
 		return nil, nil, fmt.Errorf("the first approver signed an expiry that is more than %v away", maxValidity)

@@ -2,6 +2,7 @@ package web
 
 import (
 	"bytes"
+	"encoding/binary"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -26,6 +27,24 @@ func TestApproverStatesTheFiguresBeforeSeeingThem(t *testing.T) {
 			s.reviewRequest(index, "rows", "2", "total", "12.34 XTS").require(http.StatusUnprocessableEntity, "the total differs").requireAbsent("234.00").requireAbsent(`name="token"`)
 			s.signReview(index, s.reviewRequest(index, statement...).require(http.StatusOK, "Rows 2 Total 1234.00 XTS", "Note according to the console, nothing has changed")).require(http.StatusOK)
 		}
+	})
+}
+
+func TestReviewOfACorrectionWaitsForABlockOnlyIfOneIsOverdue(t *testing.T) {
+	runSite(t, 2, func(t *testing.T, s *site) {
+		s.approveFirstPayout(10, 20)
+		form, statement := buildPayout("", 10, 25)
+		s.submitForm("finance", "/payouts/1/correct", form...)
+		s.sendDraft("/payouts/1")
+		start := time.Now()
+		s.signReview(0, s.reviewRequest(0, statement...).require(http.StatusOK, "from 20.00 to 25.00"))
+		s.reviewRequest(1, statement...).require(http.StatusOK, "from 20.00 to 25.00").requireAbsent("more rows may be paid")
+		if delay := time.Since(start); delay != 0 {
+			t.Errorf("the reviews waited for %v, expected no wait", delay)
+		}
+		s.network.SetHalted(true)
+		s.network.AdvanceBlocks(2)
+		s.reviewRequest(1, statement...).require(http.StatusOK, "more rows may be paid")
 	})
 }
 
@@ -84,7 +103,7 @@ func TestApproversComputerDoesNotTrustTheConsole(t *testing.T) {
 			"does not sign": {Proposal: s.encodeProposal(roleChange, time.Hour)},
 			"malformed":     {Action: office.Action{Kind: ledger.KindIssue}},
 			"expiry":        {Proposal: s.encodeProposal(otherIssue, 30*24*time.Hour)},
-			"was modified":  {Proposal: bytes.Replace(s.encodeProposal(otherIssue, time.Hour), []byte("99900"), []byte("500"), 1)},
+			"was modified":  {Proposal: bytes.Replace(s.encodeProposal(otherIssue, time.Hour), binary.AppendUvarint(nil, 99900), binary.AppendUvarint(nil, 500), 1)},
 		} {
 			s.editTask = func(sent *approver.Task) { sent.Action, sent.Proposal = task.Action, task.Proposal }
 			s.reviewRequest(1).require(http.StatusUnprocessableEntity, expected).requireAbsent(`name="token"`)
