@@ -1,13 +1,14 @@
 package jobs
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"maps"
+	"iter"
 	"slices"
 
-	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/office"
+	"github.com/bilvana/mixledger/internal/office/api"
 	"github.com/bilvana/mixledger/internal/office/console/records"
 	"github.com/bilvana/mixledger/internal/office/payout"
 )
@@ -60,39 +61,56 @@ func (a *attempt) copyPayout(ctx context.Context, id int64, fileRows []payout.Ro
 	if err != nil {
 		return run, err
 	}
-	previous, rows := make(map[uint32]records.Row), make(map[uint32]payout.Row)
-	for _, row := range storedRows {
-		previous[row.Recipient] = row
-		if fileRows != nil {
-			row.Number = 0
-		}
-		rows[row.Recipient] = row.Row
-	}
-	for _, row := range fileRows {
-		rows[row.Recipient] = row
-	}
-	for account, state := range record.ListRows() {
-		row := rows[account]
-		row.Output = ledger.Output{Recipient: account, Amount: state.Amount}
-		rows[account] = row
-	}
-	var changed []records.Row
-	addIfChanged := func(row records.Row) {
-		if row != previous[row.Recipient] {
-			changed = append(changed, row)
-		}
-	}
-	for _, account := range slices.Sorted(maps.Keys(rows)) {
+	var previous, changed []records.Row // previous has the stored row for each of run.List.Rows.
+	for old, row := range mergeRows(storedRows, fileRows, record) {
 		// A row of the latest file whose account does not exist gets its reason from ListOutcomes.
-		if row := rows[account]; record.GetRow(account).Amount != 0 || row.Number != 0 && account >= record.AccountCount && !record.Closed {
-			run.List.Rows = append(run.List.Rows, row)
-		} else {
-			addIfChanged(records.Row{Row: row, Status: records.StatusRemoved, Reason: "the latest approval does not have this row"})
+		if record.GetRow(row.Recipient).Amount != 0 || row.Number != 0 && row.Recipient >= record.AccountCount && !record.Closed {
+			previous, run.List.Rows = append(previous, old), append(run.List.Rows, row)
+		} else if removed := (records.Row{Row: row, Status: records.StatusRemoved, Reason: "the latest approval does not have this row"}); removed != old {
+			changed = append(changed, removed)
 		}
 	}
 	for index, outcome := range a.session.ListOutcomes(record, run.List) {
-		addIfChanged(records.Row{Row: run.List.Rows[index], Status: outcome.Status, Reason: outcome.Reason})
+		if row := (records.Row{Row: run.List.Rows[index], Status: outcome.Status, Reason: outcome.Reason}); row != previous[index] {
+			changed = append(changed, row)
+		}
 	}
 	stored.IsClosed, stored.CheckedAt = record.Closed, record.Block.Time.Unix()
 	return run, a.store.Update(ctx, func(tx *records.Tx) error { return tx.SaveRows(stored, changed) })
+}
+
+// mergeRows yields, for each account of its arguments in ascending order, the stored row, which may be zero, and the
+// latest one. That has the amount in record, and the number and the reference in fileRows. mergeRows sorts fileRows.
+func mergeRows(stored []records.Row, fileRows []payout.Row, record api.Payout) iter.Seq2[records.Row, payout.Row] {
+	slices.SortFunc(fileRows, func(a, b payout.Row) int { return cmp.Compare(a.Recipient, b.Recipient) })
+	var accounts []uint32
+	for account := range record.ListRows() {
+		accounts = append(accounts, account)
+	}
+	for _, row := range stored {
+		accounts = append(accounts, row.Recipient)
+	}
+	for _, row := range fileRows {
+		accounts = append(accounts, row.Recipient)
+	}
+	slices.Sort(accounts)
+	return func(yield func(records.Row, payout.Row) bool) {
+		storedIndex, fileIndex := 0, 0
+		for _, account := range slices.Compact(accounts) {
+			var old records.Row
+			if storedIndex < len(stored) && stored[storedIndex].Recipient == account {
+				old, storedIndex = stored[storedIndex], storedIndex+1
+			}
+			row := old.Row
+			if fileIndex < len(fileRows) && fileRows[fileIndex].Recipient == account {
+				row, fileIndex = fileRows[fileIndex], fileIndex+1
+			} else if fileRows != nil {
+				row.Number = 0
+			}
+			row.Recipient, row.Amount = account, cmp.Or(record.GetRow(account).Amount, row.Amount)
+			if !yield(old, row) {
+				return
+			}
+		}
+	}
 }

@@ -134,20 +134,26 @@ func (t *Tx) SaveHouseholds(households []*Household) (refusals map[int]error, _ 
 
 // findHouseholds returns, by index, the stored households that have the references of households.
 func (t *Tx) findHouseholds(households []*Household) (map[int]Household, error) {
-	references := make([]string, len(households))
-	for index, household := range households {
-		references[index] = payout.NormalizeReference(household.Reference)
-	}
-	encoded, _ := json.Marshal(references) // Strings always encode.
+	const batchSize = 10_000
 	type match struct {
 		index int
 		Household
 	}
-	matches, err := queryRows(t, func(m *match) []any { return []any{&m.index, &m.ID, &m.Name, &m.Account} },
-		`SELECT key, households.id, name, account FROM json_each(?) CROSS JOIN households ON normalized_reference = value`, string(encoded))
-	known := make(map[int]Household, len(matches))
-	for _, found := range matches {
-		known[found.index] = found.Household
+	known := make(map[int]Household)
+	for start := 0; start < len(households); start += batchSize {
+		var references []string
+		for _, household := range households[start:min(start+batchSize, len(households))] {
+			references = append(references, payout.NormalizeReference(household.Reference))
+		}
+		encoded, _ := json.Marshal(references) // Strings always encode.
+		matches, err := queryRows(t, func(m *match) []any { return []any{&m.index, &m.ID, &m.Name, &m.Account} },
+			`SELECT key, households.id, name, account FROM json_each(?) CROSS JOIN households ON normalized_reference = value`, string(encoded))
+		if err != nil {
+			return nil, err
+		}
+		for _, found := range matches {
+			known[start+found.index] = found.Household
+		}
 	}
-	return known, err
+	return known, nil
 }

@@ -33,6 +33,8 @@ const (
 	databaseFileName = "records.db"
 	schemaVersion    = 1
 	maxConnections   = 8
+	// maxConnectionMemory holds three copies of the rows of the largest payout file. The library's 256 MiB do not, and it then panics.
+	maxConnectionMemory = 1 << 30
 )
 
 //go:embed schema.sql
@@ -155,7 +157,7 @@ func (s *Store) View(ctx context.Context, read func(*Tx) error) error {
 }
 
 func (s *Store) runTransaction(ctx context.Context, options *sql.TxOptions, run func(*Tx) error) error {
-	tx, err := s.database.BeginTx(ctx, options)
+	tx, err := s.database.BeginTx(sqlite3.WithMaxMemory(ctx, maxConnectionMemory), options)
 	if err != nil {
 		return err
 	}

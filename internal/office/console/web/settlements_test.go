@@ -52,18 +52,18 @@ func TestBankDetailsCannotChangeAfterTheFirstSignature(t *testing.T) {
 		for expected, edit := range map[string]func(*office.Proposal){
 			"was modified": func(*office.Proposal) {},
 			"approver": func(proposal *office.Proposal) { // Other keys sign the same transactions, which the ledger has executed.
-				forged := *s.network.Genesis
+				forged := &chain.Genesis{Roles: s.network.Genesis.Roles}
 				forged.Roles.Approvers = []chain.Key{apitest.DerivePublicKey("payer"), apitest.DerivePublicKey("registrar")}
 				roleProof := proposal.RoleProof
 				proposal.Approvals, proposal.RoleProof = nil, nil
-				requireNoError(t, errors.Join(proposal.Approve(&forged, apitest.DeriveKey("payer")), proposal.Approve(&forged, apitest.DeriveKey("registrar"))))
+				requireNoError(t, errors.Join(proposal.Approve(forged, apitest.DeriveKey("payer")), proposal.Approve(forged, apitest.DeriveKey("registrar"))))
 				proposal.RoleProof = roleProof
 			},
 		} {
 			s.update(func(tx *records.Tx) error {
 				var proposal office.Proposal
 				requireNoError(t, tx.ReadDocument(1, records.DocumentProposal, &proposal))
-				proposal.Payees[0].BankAccount += "6"
+				proposal.Payees[0].BankAccount += "6" // It differs from what either case has signed.
 				edit(&proposal)
 				return tx.WriteDocument(1, records.DocumentProposal, &proposal)
 			})
