@@ -34,7 +34,13 @@ func (p Period) EncodeInvitation() string {
 
 // DecodeRequest finds a phone's request in code, and refuses one that answers another period's invitation.
 func (p Period) DecodeRequest(code string) (enrolment.Request, error) {
-	return decodeLine([]string{code}, enrolment.ComputePeriodID(p.Certificate()))
+	requests, errs := p.DecodeRequests([]string{code})
+	return requests[0], errs[0]
+}
+
+// DecodeRequests is DecodeRequest for each of codes, on all cores.
+func (p Period) DecodeRequests(codes []string) ([]enrolment.Request, []error) {
+	return decodeRequests(codes, enrolment.ComputePeriodID(p.Certificate()))
 }
 
 // DecodePeriod inverts Period.Encode. A phone verifies RoleProof.

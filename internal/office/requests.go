@@ -155,27 +155,43 @@ func (f *RequestFile) decodeCodes(codes [][]string, period enrolment.PeriodID) {
 			f.Applicants = append(f.Applicants, Applicant{Line: index + 1})
 		}
 	}
-	parallel.RunRanges(len(f.Applicants), 256, func(start, end int) {
-		for index := start; index < end; index++ {
-			applicant := &f.Applicants[index]
-			applicant.Request, applicant.Refusal = decodeLine(codes[applicant.Line-1], period)
-			applicant.isInvalid = applicant.Refusal != nil
+	firstCodes := make([]string, len(f.Applicants))
+	for index, applicant := range f.Applicants {
+		if line := codes[applicant.Line-1]; len(line) > 0 {
+			firstCodes[index] = line[0]
 		}
-	})
+	}
+	requests, errs := decodeRequests(firstCodes, period)
+	for index := range f.Applicants {
+		applicant := &f.Applicants[index]
+		switch codeCount := len(codes[applicant.Line-1]); {
+		case codeCount == 0:
+			applicant.Refusal = errors.New("text is not a request code")
+		case codeCount > 1:
+			applicant.Refusal = fmt.Errorf("the line has %d request codes, expected one", codeCount)
+		default:
+			applicant.Request, applicant.Refusal = requests[index], errs[index]
+		}
+		applicant.isInvalid = applicant.Refusal != nil
+	}
 }
 
-func decodeLine(codes []string, period enrolment.PeriodID) (enrolment.Request, error) {
-	if len(codes) == 0 {
-		return enrolment.Request{}, errors.New("text is not a request code")
-	}
-	if len(codes) > 1 {
-		return enrolment.Request{}, fmt.Errorf("the line has %d request codes, expected one", len(codes))
-	}
-	request, err := enrolment.DecodeRequest(codes[0])
-	if err == nil && request.Period != period {
-		err = errors.New("request answers another period's invitation; give the phone the current one")
-	}
-	return request, err
+// decodeRequests returns, for each of codes, the request and the reason why it is not a valid one of period.
+func decodeRequests(codes []string, period enrolment.PeriodID) ([]enrolment.Request, []error) {
+	const batchSize = 1024
+	requests, errs := make([]enrolment.Request, len(codes)), make([]error, len(codes))
+	parallel.RunRanges(len(codes), batchSize, func(rangeStart, rangeEnd int) {
+		for start := rangeStart; start < rangeEnd; start += batchSize {
+			batch, batchErrors := enrolment.DecodeRequests(codes[start:min(start+batchSize, rangeEnd)])
+			for offset, request := range batch {
+				index := start + offset
+				if requests[index], errs[index] = request, batchErrors[offset]; errs[index] == nil && request.Period != period {
+					errs[index] = errors.New("request answers another period's invitation; give the phone the current one")
+				}
+			}
+		}
+	})
+	return requests, errs
 }
 
 // refuseSharedPhones refuses every line of a key that occurs with different labels, since any of them may be the wrong one.

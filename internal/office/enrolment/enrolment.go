@@ -18,6 +18,7 @@ import (
 	"github.com/bilvana/mixledger/internal/base/textcode"
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/crypto/curve"
 	"github.com/bilvana/mixledger/internal/crypto/token"
 )
 
@@ -105,20 +106,39 @@ func EncodeRequest(accountKey ed25519.PrivateKey, period PeriodID, blinded []byt
 
 // DecodeRequest finds the request in code and verifies its signature.
 func DecodeRequest(code string) (Request, error) {
+	requests, errs := DecodeRequests([]string{code})
+	return requests[0], errs[0]
+}
+
+// DecodeRequests is DecodeRequest for each of codes. It verifies their signatures as one batch, under the ledger's rule.
+func DecodeRequests(codes []string) ([]Request, []error) {
 	const contentsSize = ed25519.PublicKeySize + periodIDSize + token.SignatureSize
-	payload, err := textcode.FindAndDecode(requestPrefix, code, contentsSize+ed25519.SignatureSize)
-	if err != nil {
-		return Request{}, err
+	requests, errs := make([]Request, len(codes)), make([]error, len(codes))
+	keys, expandedKeys := make([][32]byte, len(codes)), make([]curve.VerifyKey, len(codes))
+	messages, isValid := make([]curve.SignedMessage, len(codes)), make([]bool, len(codes))
+	for index, code := range codes {
+		payload, err := textcode.FindAndDecode(requestPrefix, code, contentsSize+ed25519.SignatureSize)
+		if errs[index] = err; err != nil || len(payload) != contentsSize+ed25519.SignatureSize {
+			continue // A message without a key is invalid.
+		}
+		keys[index] = [32]byte(payload)
+		requests[index] = Request{
+			AccountKey: keys[index],
+			Period:     PeriodID(payload[ed25519.PublicKeySize:]),
+			Blinded:    payload[ed25519.PublicKeySize+periodIDSize : contentsSize],
+		}
+		messages[index] = curve.SignedMessage{
+			Key: &expandedKeys[index], Message: append([]byte(requestContext), payload[:contentsSize]...), Signature: (*[64]byte)(payload[contentsSize:]),
+		}
 	}
-	request := Request{
-		AccountKey: [32]byte(payload),
-		Period:     PeriodID(payload[ed25519.PublicKeySize:]),
-		Blinded:    payload[ed25519.PublicKeySize+periodIDSize : contentsSize],
+	curve.ExpandKeys(expandedKeys, keys)
+	curve.VerifyBatch(messages, isValid)
+	for index := range codes {
+		if errs[index] == nil && !isValid[index] {
+			requests[index], errs[index] = Request{}, errors.New("request is not signed by its account key")
+		}
 	}
-	if !ed25519.Verify(request.AccountKey[:], append([]byte(requestContext), payload[:contentsSize]...), payload[contentsSize:]) { // also false for a longer payload
-		return Request{}, errors.New("request is not signed by its account key")
-	}
-	return request, nil
+	return requests, errs
 }
 
 // Grant is the registrar's answer to a Request. It is particular to one account, so nothing in it may affect whom a phone

@@ -3,6 +3,7 @@ package enrolment
 import (
 	"bytes"
 	"crypto/ed25519"
+	"slices"
 	"strings"
 	"testing"
 
@@ -72,4 +73,18 @@ func FuzzDecode(f *testing.F) {
 			t.Fatal("a decoded field has the wrong size")
 		}
 	})
+}
+
+func TestBadCodesInABatchAffectNoOther(t *testing.T) {
+	_, key, _ := ed25519.GenerateKey(nil)
+	_, otherKey, _ := ed25519.GenerateKey(nil)
+	blinded := make([]byte, token.SignatureSize)
+	codes := slices.Repeat([]string{EncodeRequest(key, PeriodID{1}, blinded)}, 40)
+	codes[3], codes[17] = "", EncodeRequest(slices.Concat(otherKey[:ed25519.SeedSize], key[ed25519.SeedSize:]), PeriodID{1}, blinded)
+	requests, errs := DecodeRequests(codes)
+	for index, request := range requests {
+		if isBad := index == 3 || index == 17; isBad != (errs[index] != nil) || isBad == (request.AccountKey == [32]byte(key[ed25519.SeedSize:])) {
+			t.Errorf("code %d has the key %x and the error %v", index, request.AccountKey, errs[index])
+		}
+	}
 }

@@ -26,9 +26,14 @@ func (g *Grant) listFields() []any {
 
 // RequestGrants makes grants the pending requests of their households. importID is 0 for a single request.
 func (t *Tx) RequestGrants(importID int64, grants []Grant) error {
-	return executeEach(t, `REPLACE INTO grants (household_id, import_id, account_key, blinded) VALUES (?, nullif(?, 0), ?, ?)`, grants, func(grant Grant) []any {
-		return []any{grant.ID, importID, grant.AccountKey, grant.Blinded}
+	var importValue any
+	if importID != 0 {
+		importValue = importID
+	}
+	_, err := insertRows(t, `REPLACE INTO grants (household_id, import_id, account_key, blinded)`, grants, func(grant Grant) []any {
+		return []any{grant.ID, importValue, grant.AccountKey, grant.Blinded}
 	})
+	return err
 }
 
 // GetGrant returns the grant of the household with householdID, or a zero Grant.

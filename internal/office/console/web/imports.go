@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/bilvana/mixledger/internal/base/parallel"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/office/console/page"
@@ -83,13 +82,17 @@ func parseRegisterRow(header []string, row sheet.Row) *importedRow {
 
 // checkRegister decodes the codes of rows, and marks each row that repeats a household or a phone.
 func (c *call) checkRegister(rows []*importedRow) {
-	parallel.RunRanges(len(rows), 256, func(start, end int) {
-		for _, row := range rows[start:end] {
-			if row.problem == nil && row.code != "" {
-				row.request, row.problem = c.runner.Period.DecodeRequest(row.code)
-			}
+	var codes []string
+	var codedRows []*importedRow
+	for _, row := range rows {
+		if row.problem == nil && row.code != "" {
+			codes, codedRows = append(codes, row.code), append(codedRows, row)
 		}
-	})
+	}
+	requests, errs := c.runner.Period.DecodeRequests(codes)
+	for index, row := range codedRows {
+		row.request, row.problem = requests[index], errs[index]
+	}
 	households, phones := make(map[string]int, len(rows)), make(map[chain.Key]int)
 	for _, row := range rows {
 		if markRepeat(households, row, payout.NormalizeReference(row.Reference), "household"); row.code != "" {
