@@ -82,9 +82,10 @@ func Serve(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	options.OnReady(url, invitationPath)
+	server := web.NewServer(store, runner)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { runner.Run(ctx); return nil })
-	group.Go(func() error { return page.Serve(ctx, listener, web.NewServer(store, runner)) })
+	group.Go(func() error { return page.Serve(ctx, listener, server) })
 	return group.Wait()
 }
 

@@ -54,6 +54,9 @@ type Progress struct {
 // Runner executes the pending jobs of a store.
 type Runner struct {
 	Config
+	// ProcessUpload executes a records.JobProcessUpload. It must be set before Run.
+	ProcessUpload func(ctx context.Context, id int64, reportProgress func(stage string, doneCount, totalCount int)) error
+
 	store   *records.Store
 	wakeups chan struct{}
 	// copyTurn admits one copyPayout at a time, which bounds the memory of many checks.
@@ -164,8 +167,15 @@ type attempt struct {
 }
 
 func (r *Runner) executeJob(ctx context.Context, job records.Job) error {
+	reportProgress := func(stage string, doneCount, totalCount int) {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.running[job.ID] = Progress{stage, doneCount, totalCount}
+	}
 	key, execute := r.PayerKey, (*attempt).checkOffice
 	switch job.Kind {
+	case records.JobProcessUpload:
+		return r.ProcessUpload(ctx, job.TargetID, reportProgress)
 	case records.JobCheckOffice:
 	case records.JobCheckRequest:
 		execute = (*attempt).checkRequest
@@ -187,11 +197,7 @@ func (r *Runner) executeJob(ctx context.Context, job records.Job) error {
 		return err
 	}
 	defer session.Client.Close()
-	session.OnProgress = func(stage string, doneCount, totalCount int) {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		r.running[job.ID] = Progress{stage, doneCount, totalCount}
-	}
+	session.OnProgress = reportProgress
 	return execute(&attempt{r, job, session}, ctx)
 }
 

@@ -34,6 +34,7 @@ const (
 	JobRunPayout      JobKind = "run-payout"      // a payout
 	JobCheckPayout    JobKind = "check-payout"    // a payout
 	JobRefreshPayout  JobKind = "refresh-payout"  // a payout; it is a check that no user waits for
+	JobProcessUpload  JobKind = "process-upload"  // an upload; it does not use the ledger
 	JobGrantImport    JobKind = "grant-import"    // an import
 	JobGrantHousehold JobKind = "grant-household" // a household, like the following
 	JobCheckHousehold JobKind = "check-household"

@@ -149,4 +149,20 @@ CREATE TABLE request_documents (
   PRIMARY KEY (request_id, kind)
 ) STRICT;
 
+-- A form with a large file, and the response once a job has processed it.
+CREATE TABLE uploads (
+  id INTEGER PRIMARY KEY AUTOINCREMENT, -- A job's subject has it, so it is never reused.
+  user_name TEXT NOT NULL,
+  file_name TEXT NOT NULL,
+  path TEXT NOT NULL,
+  fields TEXT NOT NULL,
+  status INTEGER NOT NULL DEFAULT 0,
+  response TEXT NOT NULL DEFAULT ''
+) STRICT;
+
+CREATE TABLE upload_files (
+  upload_id INTEGER PRIMARY KEY REFERENCES uploads,
+  contents BLOB NOT NULL
+) STRICT;
+
 PRAGMA user_version = 1;

@@ -33,7 +33,7 @@ func (c *call) showUpload() error { return c.renderUpload(page.Data{}) }
 
 // renderUpload shows the form for a new payout, or for a correction of the payout in the path.
 func (c *call) renderUpload(data page.Data) error {
-	data["Title"] = "New payout"
+	data["Title"], data["Path"] = "New payout", c.request.URL.Path
 	return c.view(func(tx *records.Tx) error {
 		if c.getID() != 0 {
 			record, err := tx.GetPayout(c.getID())
@@ -48,20 +48,20 @@ func (c *call) renderUpload(data page.Data) error {
 
 func (c *call) uploadPayout() error {
 	list, _, err := c.readStatedList()
-	var request records.Request
 	if err == nil {
-		err = c.update(func(tx *records.Tx) error {
+		err = c.storeUpload(func(tx *records.Tx) (string, error) {
 			record, err := selectPayout(tx, c.getID(), c.getField("name"))
-			if err == nil {
-				request, err = c.addDraft(tx, record, list.Source.String(), list)
+			if err != nil {
+				return "", err
 			}
-			return err
+			request, err := c.addDraft(tx, record, list.Source.String(), list)
+			return string(request.Subject), err
 		})
 	}
 	if err != nil {
 		return c.renderUpload(page.Data{"Error": err, "Ambiguities": list.Ambiguities})
 	}
-	return c.redirect(string(request.Subject))
+	return nil
 }
 
 // addDraft stores list, which source describes, as the first approval of record or as its correction.

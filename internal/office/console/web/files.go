@@ -13,6 +13,9 @@ import (
 
 // readUpload returns the name and the contents of the form's field "file". The name is empty if there is none.
 func (c *call) readUpload() (name string, data []byte, _ error) {
+	if c.upload != nil {
+		return c.upload.FileName, c.upload.contents, nil
+	}
 	file, header, err := c.request.FormFile("file")
 	if errors.Is(err, http.ErrMissingFile) || errors.Is(err, http.ErrNotMultipart) {
 		return "", nil, nil
@@ -20,7 +23,8 @@ func (c *call) readUpload() (name string, data []byte, _ error) {
 		return "", nil, err
 	}
 	defer file.Close()
-	data, err = io.ReadAll(file)
+	data = make([]byte, header.Size)
+	_, err = io.ReadFull(file, data)
 	return header.Filename, data, err
 }
 

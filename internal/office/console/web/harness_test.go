@@ -133,8 +133,8 @@ func (s *site) startConsole() {
 	requireNoError(s.t, err)
 	ctx, cancel := context.WithCancel(s.t.Context())
 	var group sync.WaitGroup
-	group.Go(func() { runner.Run(ctx) })
 	s.server, s.stopRunner = NewServer(s.store, runner), func() { cancel(); group.Wait() }
+	group.Go(func() { runner.Run(ctx) })
 }
 
 func (s *site) startInbox(keyName string) *approver.Server {

@@ -131,7 +131,7 @@ func (c *call) importHouseholds() error {
 	if err := cmp.Or(err, joinProblems(rows)); err != nil {
 		return err
 	}
-	return c.startJob(func(tx *records.Tx) (int64, error) {
+	return c.storeUpload(func(tx *records.Tx) (string, error) {
 		var households []*records.Household
 		for _, row := range rows {
 			households = append(households, &row.Household)
@@ -145,10 +145,10 @@ func (c *call) importHouseholds() error {
 		}
 		importID, err := tx.AddImport(fileName, len(rows))
 		if err := cmp.Or(saveError, joinProblems(rows), err); err != nil {
-			return 0, err
+			return "", err
 		}
 		id, err := tx.AddJob(records.FormatImportSubject(importID), records.JobGrantImport, importID)
-		return id, errors.Join(err, tx.RequestGrants(importID, grants), c.logEvent(tx, "imported", fmt.Sprintf("%d households from %s", len(rows), fileName)))
+		return fmt.Sprint("/jobs/", id), errors.Join(err, tx.RequestGrants(importID, grants), c.logEvent(tx, "imported", fmt.Sprintf("%d households from %s", len(rows), fileName)))
 	})
 }
 

@@ -68,12 +68,13 @@ func listRoutes() []route {
 
 		{"GET /payouts", finance | auditor, (*call).showPayouts},
 		{"GET /payouts/new", finance, (*call).showUpload},
-		{"POST /payouts/new", finance, (*call).uploadPayout},
+		{"POST /payouts/new", finance, deferLargeFile((*call).uploadPayout)},
 		{"GET /payouts/{id}", finance | auditor, (*call).showPayout},
 		{"GET /payouts/{id}/report", finance | auditor, (*call).downloadReport},
 		{"GET /payouts/{id}/changes", finance | auditor, (*call).downloadChanges},
 		{"GET /payouts/{id}/correct", finance, (*call).showUpload},
-		{"POST /payouts/{id}/correct", finance, (*call).uploadPayout},
+		{"POST /payouts/{id}/correct", finance, deferLargeFile((*call).uploadPayout)},
+		{"GET /payouts/{id}/upload", finance | auditor, (*call).showUploadResult},
 		{"POST /payouts/{id}/submit", finance, (*call).submitDraft},
 		{"POST /payouts/{id}/run", finance, (*call).runPayout},
 		{"POST /payouts/{id}/check", finance | auditor, (*call).checkPayout},
@@ -98,7 +99,8 @@ func listRoutes() []route {
 		{"POST /households/{id}/unfreeze", registrar, (*call).unfreezeHousehold},
 		{"POST /households/{id}/renew", registrar, (*call).renewPhone},
 		{"POST /households/{id}/replace", registrar, (*call).requestNewPhone},
-		{"POST /imports", registrar, (*call).importHouseholds},
+		{"POST /imports", registrar, deferLargeFile((*call).importHouseholds)},
+		{"GET /imports/{id}/upload", registrar, (*call).showUploadResult},
 		{"GET /imports/{id}", registrar, (*call).showImport},
 		{"GET /imports/{id}/grants", registrar, (*call).downloadGrants},
 		{"POST /frame", registrar, (*call).readFrame},
@@ -117,13 +119,14 @@ func listRoutes() []route {
 	}
 }
 
-// NewServer returns the console for store, whose jobs runner executes.
+// NewServer returns the console for store, whose jobs runner executes. It must precede runner.Run.
 func NewServer(store *records.Store, runner *jobs.Runner) *Server {
 	server := &Server{store: store, runner: runner, currency: amount.GetCurrency(runner.Genesis)}
 	server.renderer = page.NewRenderer(templates, server.currency, template.FuncMap{
 		"describeStatus": describeStatus, "describeState": describeState, "describeJob": describeJob,
 		"encodePictures": encodePictures, "listRoleNames": func() []string { return records.RoleNames },
 	})
+	runner.ProcessUpload = server.processUpload
 	routes := http.NewServeMux()
 	routes.Handle("GET /static/", page.Static)
 	for _, route := range listRoutes() {
@@ -143,6 +146,8 @@ type call struct {
 	writer  http.ResponseWriter
 	request *http.Request
 	user    records.User
+	// upload is nil unless a job makes the call.
+	upload *storedUpload
 }
 
 func (s *Server) handleRoute(route route, c *call) {

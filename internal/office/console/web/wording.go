@@ -42,6 +42,8 @@ func describeJob(kind records.JobKind) string {
 		return "Submitting the approved request"
 	case records.JobRunPayout:
 		return "Paying"
+	case records.JobProcessUpload:
+		return "Processing the file"
 	case records.JobGrantImport, records.JobGrantHousehold:
 		return "Enrolling"
 	case records.JobFreeze:
