@@ -13,8 +13,6 @@ import (
 	"fmt"
 	"slices"
 	"time"
-
-	"github.com/cloudflare/circl/blindsign/blindrsa"
 )
 
 const issuerFormatVersion = 1
@@ -25,6 +23,7 @@ const issuerFormatVersion = 1
 // the devices of one Issuer are the set in which a token is anonymous.
 type Issuer struct {
 	key         *rsa.PrivateKey
+	signer      *blindSigner
 	certificate []byte
 }
 
@@ -40,7 +39,15 @@ func NewIssuer(authority ed25519.PrivateKey, expiry time.Time) (*Issuer, error) 
 	certificate := binary.BigEndian.AppendUint64(nil, uint64(expiry.Unix()))
 	certificate = append(certificate, key.N.Bytes()...)
 	certificate = append(certificate, ed25519.Sign(authority, buildCertificateMessage(certificate))...)
-	return &Issuer{key: key, certificate: certificate}, nil
+	return assembleIssuer(key, certificate)
+}
+
+func assembleIssuer(key *rsa.PrivateKey, certificate []byte) (*Issuer, error) {
+	signer, err := newBlindSigner(key)
+	if err != nil {
+		return nil, err
+	}
+	return &Issuer{key: key, signer: signer, certificate: certificate}, nil
 }
 
 // Certificate returns the public certificate that a phone needs for NewRequest.
@@ -48,7 +55,7 @@ func (i *Issuer) Certificate() []byte { return slices.Clone(i.certificate) }
 
 // SignBlinded signs the result of Request.Blinded.
 func (i *Issuer) SignBlinded(blinded []byte) ([]byte, error) {
-	signature, err := blindrsa.NewSigner(i.key).BlindSign(blinded)
+	signature, err := i.signer.signBlinded(blinded)
 	if err != nil {
 		return nil, fmt.Errorf("token: sign blinded message: %w", err)
 	}
@@ -90,5 +97,5 @@ func DecodeIssuer(data []byte) (*Issuer, error) {
 	if !bytes.Equal(key.N.Bytes(), certificate[expirySize:certifiedSize]) {
 		return nil, fmt.Errorf("%w: issuer key does not match its certificate", ErrInvalid)
 	}
-	return &Issuer{key: key, certificate: certificate}, nil
+	return assembleIssuer(key, certificate)
 }
