@@ -17,9 +17,9 @@ const (
 	cookieInitiationBytes = initiationBytes + 8
 	// A coded onion is shardsPerOnion datagrams. Each has linkOverheadBytes and one of dataShardCount parts
 	// of the frame and a padding byte.
-	shardsPerOnion, dataShardCount, linkOverheadBytes = 6, 3, 54
-	// maxShardBytes separates shards from whole onions, each of which has room for a request of 256 B.
-	maxShardBytes = 400
+	shardsPerOnion, dataShardCount, linkOverheadBytes = 6, 3, 50
+	// maxShardBytes separates shards from whole onions, each of which has room for a request of 128 B.
+	maxShardBytes = 256
 	// maxWindowCount bounds the memory of a capture: phones times slots.
 	maxWindowCount = 1 << 27
 )

@@ -95,7 +95,7 @@ type filteredSession struct {
 	validator *Validator
 }
 
-func (s filteredSession) Send(frame []byte, lifetime time.Duration) error {
+func (s filteredSession) SendPeriodic(frame []byte, lifetime, period time.Duration) error {
 	s.n.Update(func() {
 		if rewrite := s.validator.RewriteFrame; rewrite != nil {
 			frame = rewrite(s.Session, frame)
@@ -104,7 +104,7 @@ func (s filteredSession) Send(frame []byte, lifetime time.Duration) error {
 	if frame == nil {
 		return nil
 	}
-	return s.Session.Send(frame, lifetime)
+	return s.Session.SendPeriodic(frame, lifetime, period)
 }
 
 type block struct{ body, results []byte }

@@ -68,7 +68,7 @@ type churnPhone struct {
 
 func (*churnPhone) RTT() time.Duration { return 0 }
 
-func (p *churnPhone) Send(frame []byte, _ time.Duration) error {
+func (p *churnPhone) SendPeriodic(frame []byte, _, _ time.Duration) error {
 	n := p.network
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

@@ -43,7 +43,7 @@ type testPhone struct {
 
 func (p *testPhone) RTT() time.Duration { return 0 }
 
-func (p *testPhone) Send(frame []byte, _ time.Duration) error {
+func (p *testPhone) SendPeriodic(frame []byte, _, _ time.Duration) error {
 	downlink, err := message.DecodeDownlink(frame, chain.Header{})
 	p.network.mutex.Lock()
 	defer p.network.mutex.Unlock()

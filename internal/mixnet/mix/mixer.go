@@ -35,7 +35,8 @@ const (
 // Phone is a session with one phone. Equal values are the same phone.
 type Phone interface {
 	RTT() time.Duration
-	Send(frame []byte, lifetime time.Duration) error
+	// SendPeriodic gets a period of one slot for the slot's frame, and 0 for any other.
+	SendPeriodic(frame []byte, lifetime, period time.Duration) error
 }
 
 // AnswerFunc returns, for each zero-padded request, nil or message.AnswerSize bytes.

@@ -67,10 +67,10 @@ func (s *Server) answerInitiation(id initiationID, initiation request) (response
 	case status == statusNotReady:
 		dropReason = "session_limit"
 	default:
-		payload = binary.BigEndian.AppendUint32(payload, index)
+		payload = appendIndex(payload, index)
 		holdTime := min((time.Since(initiation.receivedAt) + s.getSendDelay()).Milliseconds(), math.MaxUint16)
 		payload = binary.BigEndian.AppendUint16(appendTime(payload, initiation.networkTime), uint16(holdTime))
-		payload = append(append(payload, initiation.data[indexSize]), handshakeFrame...)
+		payload = append(append(payload, initiation.data[attemptIDSize]), handshakeFrame...)
 	}
 	response, receiveState, sendState, err := state.WriteMessage(nil, payload)
 	if err != nil {
@@ -83,7 +83,7 @@ func (s *Server) answerInitiation(id initiationID, initiation request) (response
 		now := time.Now()
 		s.pending.add(&pendingHandshake{
 			id: id, response: response, deviceKey: deviceKey, respondedAt: now, tokenExpiry: now.Add(expiry.Sub(initiation.networkTime)),
-			link:      &channel{sendCipher: sendState.Cipher(), receiveCipher: receiveState.Cipher(), index: index},
+			link:      &channel{sendCipher: newSessionCipher(sendState), receiveCipher: newSessionCipher(receiveState), index: index},
 			authority: authority,
 		})
 		s.handshakeCount++
@@ -96,8 +96,8 @@ func (s *Server) answerInitiation(id initiationID, initiation request) (response
 func (s *Server) reserveIndex(deviceKey [32]byte) (index uint32, status byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for index = rand.Uint32(); s.byIndex[index] != nil || s.pending.byIndex[index] != nil; {
-		index = rand.Uint32()
+	for index = rand.Uint32N(indexLimit); s.byIndex[index] != nil || s.pending.byIndex[index] != nil; {
+		index = rand.Uint32N(indexLimit)
 	}
 	switch {
 	case !s.hasCapacity(deviceKey):

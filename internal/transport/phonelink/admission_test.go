@@ -33,7 +33,7 @@ func TestFramesGoToANewAddressOnlyAfterItIsValidated(t *testing.T) {
 		f.queueFrame(link, []byte{2})
 		f.deliverDown(link, f.exchange(otherAddress, f.takeUp()...))
 		expectFramesAt("before the path response", false)
-		f.exchange(otherAddress, link.channel.seal(typePathResponse, nil, session.computePathCookie(path{remote: phoneAddress})))
+		f.exchange(otherAddress, link.channel.seal(typePathResponse, 0, nil, session.computePathCookie(path{remote: phoneAddress})))
 		expectFramesAt("after the cookie of another address", false)
 
 		f.takeUp()

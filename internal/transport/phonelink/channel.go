@@ -1,12 +1,13 @@
 package phonelink
 
 import (
+	"crypto/cipher"
 	"encoding/binary"
 	"math"
 	"slices"
 	"time"
 
-	"github.com/flynn/noise"
+	"golang.org/x/crypto/chacha20poly1305"
 
 	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/transport/latency"
@@ -50,6 +51,9 @@ type outgoingFrame struct {
 	// frame, heldShards leave then, which are its second half.
 	extraCopyAt time.Time
 	heldShards  [][]byte
+	// period is positive for a periodic frame. While it isHeld, only a request causes a retransmission.
+	period time.Duration
+	isHeld bool
 	// extraTimeout is added to each timeout.
 	extraTimeout  time.Duration
 	timeoutCount  int
@@ -62,7 +66,8 @@ type outgoingFrame struct {
 // retransmitted frame gives an unambiguous RTT sample. A frame is identified by the
 // counter of its first datagram.
 type channel struct {
-	sendCipher, receiveCipher noise.Cipher
+	sendCipher, receiveCipher cipher.AEAD
+	nonce                     [chacha20poly1305.NonceSize]byte
 	// index addresses the session on the server. Only the phone's datagrams carry it.
 	index    uint32
 	isPhone  bool
@@ -73,6 +78,7 @@ type channel struct {
 	nextCounter uint32
 	queue       []outgoingFrame
 	rtt         latency.Estimator
+	periodic    periodicSender
 
 	// earlyCounters is emptied by an acknowledgement of any of them; see Link.HasSeenBurst.
 	earlyCounters []uint16
@@ -81,58 +87,6 @@ type channel struct {
 	assemblies         shardAssemblies
 	lastHeard          time.Time
 }
-
-// packet is a decrypted datagram.
-type packet struct {
-	kind    byte
-	counter uint32
-	payload []byte
-}
-
-func (c *channel) seal(kind byte, prefix, payload []byte) []byte {
-	var header [1 + indexSize + counterSize]byte
-	if c.isIsolated && !c.isPhone {
-		kind |= flagIsolated
-	}
-	fields := append(header[:0], kind)
-	if c.isPhone {
-		fields = binary.BigEndian.AppendUint32(fields, c.index)
-	}
-	fields = binary.BigEndian.AppendUint32(fields, c.nextCounter)
-
-	datagram := make([]byte, 0, len(fields)+len(prefix)+len(payload)+tagSize)
-	datagram = append(append(append(datagram, fields...), prefix...), payload...)
-	plaintext := datagram[len(fields):]
-	c.sendCipher.Encrypt(plaintext[:0], uint64(c.nextCounter), datagram[:len(fields)], plaintext)
-	c.nextCounter++
-	return datagram[:cap(datagram)]
-}
-
-func (c *channel) open(now time.Time, datagram []byte) (packet, error) {
-	headerSize := 1 + counterSize
-	if !c.isPhone {
-		headerSize += indexSize
-	}
-	if len(datagram) <= headerSize+tagSize || len(datagram) > maxDatagramSize {
-		return packet{}, ErrMalformed
-	}
-	counter := binary.BigEndian.Uint32(datagram[headerSize-counterSize:])
-	payload, err := c.receiveCipher.Decrypt(nil, uint64(counter), datagram[:headerSize], datagram[headerSize:])
-	if err != nil {
-		return packet{}, ErrMalformed
-	}
-	if !c.counters.Add(uint64(counter)) {
-		return packet{}, ErrReplay
-	}
-	c.lastHeard = now
-	if c.isPhone && c.isNewest(counter) {
-		c.isIsolated = datagram[0]&flagIsolated != 0
-	}
-	return packet{kind: datagram[0] &^ flagIsolated, counter: counter, payload: payload}, nil
-}
-
-// isNewest reports whether counter is the highest that was received.
-func (c *channel) isNewest(counter uint32) bool { return uint64(counter) == c.counters.Highest() }
 
 // getTimeout returns the retransmission timeout. The phone's is part of its lead, so it is
 // shorter, at the cost of some needless retransmissions. See journal/phone-lead-time.md.
@@ -170,7 +124,7 @@ func (c *channel) enqueue(frame outgoingFrame) error {
 // or the zero time if no frame is in flight.
 func (c *channel) flush(now time.Time, send func([]byte)) (next time.Time) {
 	c.queue = slices.DeleteFunc(c.queue, func(frame outgoingFrame) bool {
-		return now.After(frame.deadline.Add(ackGracePeriod))
+		return now.After(frame.deadline) && (frame.isHeld || now.Sub(frame.deadline) > ackGracePeriod)
 	})
 	inFlightCount := 0
 	for i := range c.queue {
@@ -178,8 +132,11 @@ func (c *channel) flush(now time.Time, send func([]byte)) (next time.Time) {
 		if now.After(frame.deadline) {
 			continue
 		}
-		if !now.Before(frame.retransmitAt) {
+		if !frame.isHeld && !now.Before(frame.retransmitAt) {
 			c.transmit(now, frame, send)
+		}
+		if frame.isHeld {
+			continue
 		}
 		if !frame.extraCopyAt.IsZero() && !now.Before(frame.extraCopyAt) {
 			c.sendExtraCopy(now, frame, send)
@@ -196,7 +153,7 @@ func (c *channel) flush(now time.Time, send func([]byte)) (next time.Time) {
 // postponeRetransmissions restarts the timeouts that have expired.
 func (c *channel) postponeRetransmissions(now time.Time) {
 	for i := range c.queue {
-		if frame := &c.queue[i]; len(frame.transmissions) > 0 && !now.Before(frame.retransmitAt) {
+		if frame := &c.queue[i]; len(frame.transmissions) > 0 && !frame.isHeld && !now.Before(frame.retransmitAt) {
 			frame.retransmitAt = now.Add(c.getTimeout())
 		}
 	}
@@ -215,7 +172,7 @@ func (c *channel) sendCopy(
 	if len(frame.transmissions) > 0 {
 		distance = c.nextCounter - frame.transmissions[0].counter
 	}
-	if distance > math.MaxUint8 || len(frame.transmissions) == maxTransmissions {
+	if distance > maxDistance || len(frame.transmissions) == maxTransmissions {
 		frame.deadline = now.Add(-time.Nanosecond)
 		return
 	}
@@ -223,7 +180,15 @@ func (c *channel) sendCopy(
 		c.earlyCounters = append(c.earlyCounters, uint16(c.nextCounter))
 	}
 	frame.transmissions = append(frame.transmissions, transmission{counter: c.nextCounter, isCopy: isCopy, sentAt: now})
-	send(c.seal(kind, []byte{byte(distance)}, data))
+	if frame.period == 0 {
+		send(c.seal(kind, distance, nil, data))
+		return
+	}
+	if kind = typePeriodicFrame; len(frame.transmissions) == 1 && c.periodic.recordFrame(now, frame.period) {
+		kind, frame.isHeld = typeHeldFrame, true
+	}
+	announcement := c.periodic.encodeAnnouncement(now)
+	send(c.seal(kind, distance, announcement[:], data))
 }
 
 func (c *channel) sendExtraCopy(now time.Time, frame *outgoingFrame, send func([]byte)) {
@@ -272,8 +237,8 @@ func (c *channel) transmit(now time.Time, frame *outgoingFrame, send func([]byte
 // acceptFrame returns the frame that a frame or shard packet completes, or nil for a duplicate or a ping, and
 // whether to acknowledge the packet.
 func (c *channel) acceptFrame(received packet) (frame []byte, shouldAcknowledge bool) {
-	distance := uint32(received.payload[0])
-	if frame = received.payload[1:]; received.kind == typeShard {
+	distance := received.distance
+	if frame = received.payload; received.kind == typeShard {
 		if frame, shouldAcknowledge = c.assemblies.add(received); frame == nil {
 			return nil, shouldAcknowledge
 		}
@@ -288,7 +253,7 @@ func (c *channel) acceptFrame(received packet) (frame []byte, shouldAcknowledge 
 // sendAck acknowledges the datagram with the given counter, with suffix appended.
 func (c *channel) sendAck(kind byte, counter uint32, suffix []byte, send func([]byte)) {
 	if !c.isExhausted() {
-		send(c.seal(kind, []byte{byte(counter >> 8), byte(counter)}, suffix))
+		send(c.seal(kind, 0, []byte{byte(counter >> 8), byte(counter)}, suffix))
 	}
 }
 
@@ -307,6 +272,9 @@ func (c *channel) acceptAck(
 		for _, sent := range candidate.transmissions {
 			if uint16(sent.counter) == counter {
 				c.queue = slices.Delete(c.queue, i, i+1)
+				if candidate.period > 0 && candidate.transmissions[0].sentAt.Equal(c.periodic.sentAt) {
+					c.periodic.isAnnounced = true
+				}
 				isTypical := len(candidate.data) > 0 && !sent.isCopy && !candidate.isSecond && !isDelayed
 				roundTrip = latency.RoundTrip{SentAt: sent.sentAt, AnsweredAt: now, IsTypical: isTypical}
 				if !isDelayed || roundTrip.GetRTT() < c.rtt.Mean {

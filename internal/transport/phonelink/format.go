@@ -1,8 +1,8 @@
 // Package phonelink carries frames between a phone and its entry over UDP.
 //
 // A session starts with one Noise IK round trip, in which the phone shows its device
-// token. After that every frame is encrypted, acknowledged and retransmitted until its
-// deadline, whatever it holds. Frames are delivered at most once and in any order.
+// token. After that every frame is encrypted, and retransmitted until it has arrived or its
+// deadline has passed, whatever it holds. Frames are delivered at most once and in any order.
 // The response and every acknowledgement to the phone carry the entry's network time.
 //
 // Server is the entry's side. Handshake and Link are the phone's side; they have no
@@ -36,19 +36,23 @@ const (
 	typeStatusResponse
 	typeSourceChallenge
 	typeDelayedAck // from a backlogged entry; its round trip is not typical
+	typePeriodicFrame
+	typeHeldFrame // a periodic frame that needs no acknowledgement
+	typeRepeatRequest
 
 	// flagIsolated is added to the type of an entry's encrypted datagrams while it is cut off from the other validators.
 	flagIsolated byte = 0x40
 )
 
 const (
-	indexSize   = 4
-	counterSize = 4
-	tagSize     = 16
-	keySize     = 32
-	timeSize    = 6
+	attemptIDSize = 4
+	tagSize       = 16
+	keySize       = 32
+	timeSize      = 6
+	// An acknowledgement holds the low bits of a counter and, from the entry, those of the arrival time.
+	ackCounterSize, ackTimeSize = 2, 4
 
-	handshakeHeaderSize = 1 + indexSize
+	handshakeHeaderSize = 1 + attemptIDSize
 	initiationSize      = handshakeHeaderSize + keySize + keySize + tagSize + token.Size + tagSize
 	// An accepting response holds status, session index, receive time, hold time and repeat number.
 	responseFieldsSize = 1 + indexSize + timeSize + 2 + 1
@@ -62,8 +66,10 @@ const (
 	// MaxHandshakeFrameSize keeps the response no larger than the initiation, so that a
 	// forged source address gains no amplification.
 	MaxHandshakeFrameSize = initiationSize - responseOverhead
+	// UplinkOverhead is the bytes that a phone's datagram adds to a frame. An entry's adds fewer.
+	UplinkOverhead = uplinkHeaderSize + tagSize
 	// MaxFrameSize is the size of the largest frame in bytes.
-	MaxFrameSize = maxDatagramSize - (1 + indexSize + counterSize + 1 + tagSize)
+	MaxFrameSize = maxDatagramSize - UplinkOverhead
 )
 
 // The first byte of a response's payload.
@@ -114,7 +120,7 @@ func newNoiseState(networkID [32]byte, keyPair noise.DHKey, serverKey []byte) (*
 		CipherSuite:   cipherSuite,
 		Pattern:       noise.HandshakeIK,
 		Initiator:     serverKey != nil,
-		Prologue:      append([]byte("mixledger phone link v2\x00"), networkID[:]...),
+		Prologue:      append([]byte("mixledger phone link v3\x00"), networkID[:]...),
 		StaticKeypair: keyPair,
 		PeerStatic:    serverKey,
 	})
@@ -131,6 +137,12 @@ func decodeTime(data []byte) time.Time {
 	var encoded [8]byte
 	copy(encoded[8-timeSize:], data)
 	return time.UnixMilli(int64(binary.BigEndian.Uint64(encoded[:])))
+}
+
+// expandTime returns the time nearest to expected whose Unix milliseconds end with the 32 bits in data.
+func expandTime(data []byte, expected time.Time) time.Time {
+	reference := expected.UnixMilli()
+	return time.UnixMilli(reference + int64(int32(binary.BigEndian.Uint32(data)-uint32(reference))))
 }
 
 // isPublicResponse reports whether a datagram that a Server sends is one that anybody can cause, without a token.

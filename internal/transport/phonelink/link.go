@@ -10,6 +10,7 @@ import (
 
 	"github.com/flynn/noise"
 
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/crypto/curve"
 	"github.com/bilvana/mixledger/internal/crypto/token"
 	"github.com/bilvana/mixledger/internal/transport/latency"
@@ -64,7 +65,7 @@ func (h *Handshake) BuildInitiation(now time.Time) []byte {
 		return nil
 	}
 	datagram := slices.Clone(h.initiation)
-	datagram[indexSize] = byte(len(h.sendTimes))
+	datagram[attemptIDSize] = byte(len(h.sendTimes))
 	h.sendTimes = append(h.sendTimes, now)
 	return datagram
 }
@@ -85,7 +86,7 @@ func (h *Handshake) AcceptChallenge(datagram []byte) bool {
 }
 
 func (h *Handshake) hasAttemptID(datagram []byte) bool {
-	return bytes.Equal(datagram[1:indexSize], h.initiation[1:indexSize]) && int(datagram[indexSize]) < len(h.sendTimes)
+	return bytes.Equal(datagram[1:attemptIDSize], h.initiation[1:attemptIDSize]) && int(datagram[attemptIDSize]) < len(h.sendTimes)
 }
 
 // IsResponse reports whether datagram has the type of a handshake response.
@@ -99,7 +100,7 @@ func (h *Handshake) MatchesResponse(datagram []byte) bool {
 }
 
 // GetRepeatNumber returns which result of BuildInitiation, counted from 0, a response or challenge answers.
-func GetRepeatNumber(response []byte) int { return int(response[indexSize]) }
+func GetRepeatNumber(response []byte) int { return int(response[attemptIDSize]) }
 
 // Finish processes the response and returns the link and the entry's handshake frame. After
 // ErrMalformed the attempt is still usable. ErrNotReady, token.ErrInvalid and
@@ -131,8 +132,8 @@ func (h *Handshake) Finish(now time.Time, datagram []byte, previous *Link) (*Lin
 	}
 	link := &Link{
 		channel: channel{
-			sendCipher: sendState.Cipher(), receiveCipher: receiveState.Cipher(),
-			index: binary.BigEndian.Uint32(payload[1:]), isPhone: true, lastHeard: now,
+			sendCipher: newSessionCipher(sendState), receiveCipher: newSessionCipher(receiveState),
+			index: decodeIndex(payload[1:]), isPhone: true, lastHeard: now,
 			isIsolated: payload[0] == statusAcceptedIsolated,
 		},
 	}
@@ -163,6 +164,7 @@ func (h *Handshake) Finish(now time.Time, datagram []byte, previous *Link) (*Lin
 type Link struct {
 	channel     channel
 	clock       arrivalClock
+	periodic    periodicReceiver
 	isEntryBusy bool // see SetBusy
 }
 
@@ -266,16 +268,15 @@ func (l *Link) HasSeenBurst() bool { return len(l.channel.earlyCounters) > 0 }
 
 func (l *Link) isCoded() bool { return l.RTT() > codedLinkRTT && !l.channel.isStream }
 
-// ComputeSlotSize returns the bytes that a phone sends in a slot without loss: one frame of frameSize, and one
-// acknowledgement. Each datagram has headerSize bytes of IP and UDP headers. link may be nil.
-func ComputeSlotSize(link *Link, frameSize, headerSize int) int {
-	const ackPayloadSize = 2
-	overhead := headerSize + 1 + indexSize + counterSize + tagSize
-	frameBytes := overhead + 1 + frameSize
+// ComputeSlotSize returns the bytes that a phone sends and receives in a slot without loss: a frame of uplinkSize, its
+// acknowledgement, and a periodic frame of downlinkSize. Each datagram has headerSize bytes of IP and UDP headers. link
+// may be nil.
+func ComputeSlotSize(link *Link, uplinkSize, downlinkSize, headerSize int) int {
+	sentBytes := headerSize + UplinkOverhead + uplinkSize
 	if link != nil && link.isCoded() {
-		frameBytes = shardCount * (overhead + 1 + (frameSize+dataShardCount)/dataShardCount)
+		sentBytes = shardCount * (headerSize + UplinkOverhead + GetShardSize(uplinkSize))
 	}
-	return frameBytes + overhead + ackPayloadSize
+	return sentBytes + 2*(headerSize+downlinkHeaderSize+tagSize) + ackCounterSize + ackTimeSize + announcementSize + downlinkSize
 }
 
 // UseStream says that the datagrams travel over TCP, which repairs losses itself and delivers in order.
@@ -283,16 +284,16 @@ func ComputeSlotSize(link *Link, frameSize, headerSize int) int {
 func (l *Link) UseStream() { l.channel.isStream = true }
 
 // Flush passes every datagram that is due to send, and returns when to call Flush again,
-// or the zero time if no frame is in flight. Call it after Send and HandleDatagram too.
+// or the zero time if no frame is in flight or announced. Call it after Send and HandleDatagram too.
 func (l *Link) Flush(now time.Time, send func([]byte)) time.Time {
-	return l.channel.flush(now, send)
+	return gridtimer.Earliest(l.channel.flush(now, send), l.FlushRepeatRequest(now, send))
 }
 
 // Close tells the entry to stop sending. The notice is sent twice and is not acknowledged;
 // if both are lost, the entry's idle timeout ends the session.
 func (l *Link) Close(send func([]byte)) {
 	for i := 0; i < 2 && !l.channel.isExhausted(); i++ {
-		send(l.channel.seal(typeClose, []byte{0}, nil))
+		send(l.channel.seal(typeClose, 0, nil, nil))
 	}
 }
 
@@ -306,13 +307,16 @@ func (l *Link) HandleDatagram(now time.Time, datagram []byte, send func([]byte))
 		l.channel.sendAck(typeAck, received.counter, nil, send)
 		frame, _ := l.channel.acceptFrame(received)
 		return Event{Frame: frame}, nil
+	case (received.kind == typePeriodicFrame || received.kind == typeHeldFrame) && len(received.payload) >= announcementSize:
+		return Event{Frame: l.acceptPeriodicFrame(now, received, send)}, nil
 	case received.kind == typePathChallenge && len(received.payload) == cookieSize:
 		if !l.channel.isExhausted() {
-			send(l.channel.seal(typePathResponse, nil, received.payload))
+			send(l.channel.seal(typePathResponse, 0, nil, received.payload))
 		}
 		return Event{}, nil
-	case (received.kind == typeAck || received.kind == typeDelayedAck) && len(received.payload) == 2+timeSize:
-		arrivedAt, isDelayed := decodeTime(received.payload[2:]), received.kind == typeDelayedAck
+	case (received.kind == typeAck || received.kind == typeDelayedAck) && len(received.payload) == ackCounterSize+ackTimeSize:
+		arrivedAt := expandTime(received.payload[ackCounterSize:], l.ToNetworkTime(now))
+		isDelayed := received.kind == typeDelayedAck
 		frame, roundTrip, found := l.channel.acceptAck(now, received.payload, isDelayed)
 		if found {
 			l.addArrival(roundTrip, arrivedAt, isDelayed)

@@ -93,11 +93,15 @@ func (f *fixture) takeDown() (datagrams [][]byte) {
 	return datagrams
 }
 
+func (f *fixture) deliver(from netip.AddrPort, datagram []byte) {
+	f.server.HandleDatagram(udp.Datagram{Address: from, Data: datagram})
+}
+
 // exchange delivers datagrams after oneWayDelay, and returns the server's datagrams after another.
 func (f *fixture) exchange(from netip.AddrPort, datagrams ...[]byte) [][]byte {
 	time.Sleep(oneWayDelay)
 	for _, datagram := range datagrams {
-		f.server.HandleDatagram(udp.Datagram{Address: from, Data: datagram})
+		f.deliver(from, datagram)
 	}
 	down := f.takeDown()
 	time.Sleep(oneWayDelay)
@@ -351,7 +355,10 @@ func TestSessionEnds(t *testing.T) {
 func FuzzDatagrams(f *testing.F) {
 	f.Add(typeFrame, []byte{0, 1})
 	f.Add(typeFrame, []byte{200})
-	f.Add(typeAck, []byte{0, 0, 255, 255, 255, 255, 255, 255})
+	f.Add(typeAck, []byte{0, 0, 255, 255, 255, 255})
+	f.Add(typeHeldFrame, []byte{255})
+	f.Add(typePeriodicFrame, []byte{0, 1, 2})
+	f.Add(typeRepeatRequest, []byte{})
 	f.Add(typeClose, []byte{})
 	f.Add(typeInitiation, make([]byte, initiationSize-1))
 	f.Fuzz(func(t *testing.T, kind byte, payload []byte) {
@@ -364,9 +371,9 @@ func FuzzDatagrams(f *testing.F) {
 			if down := f.exchange(phoneAddress, raw); len(down) > 0 || len(f.frames) > 0 || handshakeErr == nil || linkErr == nil {
 				t.Fatal("an unauthenticated datagram was accepted")
 			}
-			_, _ = link.HandleDatagram(time.Now(), session.active.seal(kind, nil, payload), f.sendUp)
-			f.exchange(phoneAddress, link.channel.seal(kind, nil, payload))
-			if len(f.frames) > 0 && !bytes.Equal(f.frames[0], payload[1:]) {
+			_, _ = link.HandleDatagram(time.Now(), session.active.seal(kind, 0, nil, payload), f.sendUp)
+			f.exchange(phoneAddress, link.channel.seal(kind, 0, nil, payload))
+			if len(f.frames) > 0 && !bytes.Equal(f.frames[0], payload) {
 				t.Fatal("delivered frame differs from the payload")
 			}
 		})
@@ -395,7 +402,7 @@ func TestAcknowledgementsToOnePhoneAreRateLimited(t *testing.T) {
 		const datagramCount, maxAckCount = 10_000, 200
 		for range datagramCount {
 			link.channel.nextCounter++ // A gap makes the link count as lossy, which doubles each acknowledgement.
-			f.sendUp(link.channel.seal(typeFrame, []byte{0}, []byte{1}))
+			f.sendUp(link.channel.seal(typeFrame, 0, nil, []byte{1}))
 		}
 		if ackCount := len(f.exchange(phoneAddress, f.takeUp()...)); ackCount > maxAckCount {
 			f.t.Errorf("%d datagrams at one instant caused %d acknowledgements, expected at most %d", datagramCount, ackCount, maxAckCount)

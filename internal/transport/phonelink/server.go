@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"container/heap"
 	"crypto/rand"
-	"encoding/binary"
 	"errors"
 	"maps"
 	"slices"
@@ -30,6 +29,9 @@ const (
 func ComputeIdleTimeout(blockInterval time.Duration) time.Duration {
 	return max(DefaultIdleTimeout, blockInterval*7/2)
 }
+
+// uplinkTypes are those of a phone's encrypted datagrams.
+var uplinkTypes = []byte{typeFrame, typeShard, typeAck, typeRepeatRequest, typePathResponse, typeClose}
 
 // timerGranularity coalesces the retransmissions of all sessions into few wake-ups.
 const timerGranularity = 20 * time.Millisecond
@@ -174,11 +176,11 @@ func (s *Server) handleTransport(from path, data []byte, arrivedAt time.Time) (s
 	now, networkTime := time.Now(), s.config.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(data) < 1+indexSize || (data[0] < typeFrame || data[0] > typeClose) && data[0] != typePathResponse && data[0] != typeShard {
+	if len(data) < uplinkHeaderSize || !slices.Contains(uplinkTypes, data[0]) {
 		s.drops["malformed"]++
 		return nil, nil
 	}
-	index := binary.BigEndian.Uint32(data[1:])
+	index := decodeIndex(data[1:])
 	var received packet
 	var err error
 	if session = s.byIndex[index]; session != nil {

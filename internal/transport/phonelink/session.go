@@ -1,6 +1,7 @@
 package phonelink
 
 import (
+	"encoding/binary"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/gridtimer"
@@ -46,13 +47,19 @@ func (s *Session) RTT() time.Duration {
 // It retains frame without modifying it, so sessions may share one. Up to 6 frames are in
 // flight and up to 128 are queued; beyond that it returns ErrQueueFull.
 func (s *Session) Send(frame []byte, lifetime time.Duration) error {
+	return s.SendPeriodic(frame, lifetime, 0)
+}
+
+// SendPeriodic is Send for a frame of which the phone gets one per period. While such frames leave on time, the phone
+// acknowledges none, and requests one that is missing. With a period of 0 it is Send.
+func (s *Session) SendPeriodic(frame []byte, lifetime, period time.Duration) error {
 	s.server.mutex.Lock()
 	defer s.server.mutex.Unlock()
 	if s.active == nil {
 		return ErrSessionClosed
 	}
 	now := time.Now()
-	if err := s.active.enqueue(outgoingFrame{data: frame, deadline: now.Add(lifetime)}); err != nil {
+	if err := s.active.enqueue(outgoingFrame{data: frame, deadline: now.Add(lifetime), period: period}); err != nil {
 		s.server.drops["send_refused"]++
 		return err
 	}
@@ -78,10 +85,14 @@ func (s *Session) receive(now, networkTime time.Time, from path, received packet
 		return s.ackLimiter.Allow(now, min(ackInterval, s.server.config.FrameInterval/8), ackBurst)
 	}
 	if from != s.path && link.isNewest(received.counter) && !link.isExhausted() && allowAnswer() {
-		defer func() { sendToSource(link.seal(typePathChallenge, nil, s.computePathCookie(from))) }()
+		defer func() { sendToSource(link.seal(typePathChallenge, 0, nil, s.computePathCookie(from))) }()
+	}
+	if received.kind == typeRepeatRequest {
+		link.acceptRepeatRequest()
+		return nil, nil
 	}
 	if received.kind == typeAck {
-		if len(received.payload) != 2 {
+		if len(received.payload) != ackCounterSize {
 			return nil, ErrMalformed
 		}
 		link.acceptAck(now, received.payload, s.server.isBacklogged(now))
@@ -95,11 +106,12 @@ func (s *Session) receive(now, networkTime time.Time, from path, received packet
 	kind := typeAck
 	if s.server.isBacklogged(now) {
 		// The first acknowledgement of a repeated frame is probably still on its way.
-		isPing := len(received.payload) == 1
+		isPing := len(received.payload) == 0
 		kind, shouldAcknowledge = typeDelayedAck, frame != nil || isPing
 	}
 	if shouldAcknowledge {
-		link.sendAck(kind, received.counter, appendTime(make([]byte, 0, timeSize), networkTime), sendToSource)
+		arrivalTime := binary.BigEndian.AppendUint32(make([]byte, 0, ackTimeSize), uint32(networkTime.UnixMilli()))
+		link.sendAck(kind, received.counter, arrivalTime, sendToSource)
 	}
 	return frame, nil
 }

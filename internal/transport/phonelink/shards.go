@@ -28,6 +28,9 @@ var shardCodec = func() reedsolomon.Encoder {
 	return codec
 }()
 
+// GetShardSize returns the size of each shard of a frame of frameSize bytes.
+func GetShardSize(frameSize int) int { return (frameSize + dataShardCount) / dataShardCount }
+
 // encodeShards codes the count of padding bytes, the padding and frame.
 func encodeShards(frame []byte) [][]byte {
 	padding := (dataShardCount - (1+len(frame))%dataShardCount) % dataShardCount
@@ -46,7 +49,7 @@ type shardAssemblies [2]shardAssembly
 
 // add passes received to the assembly of its frame, or else to the older one.
 func (a *shardAssemblies) add(received packet) (frame []byte, shouldAcknowledge bool) {
-	id, selected := received.counter-uint32(received.payload[0]), &a[0]
+	id, selected := received.counter-received.distance, &a[0]
 	if a[0].frameID != id && (a[1].frameID == id || a[1].frameID < a[0].frameID) {
 		selected = &a[1]
 	}
@@ -62,7 +65,7 @@ type shardAssembly struct {
 
 // add returns the frame once, when received completes it, and whether to acknowledge received.
 func (a *shardAssembly) add(received packet) (frame []byte, shouldAcknowledge bool) {
-	index := uint32(received.payload[0])
+	index := received.distance
 	if index >= shardCount || index > received.counter || received.counter-index < a.frameID {
 		return nil, false
 	}
@@ -72,7 +75,7 @@ func (a *shardAssembly) add(received packet) (frame []byte, shouldAcknowledge bo
 	if a.count++; a.count > dataShardCount {
 		return nil, a.count < dataShardCount+shardAckCount
 	}
-	if a.shards[index] = received.payload[1:]; a.count < dataShardCount {
+	if a.shards[index] = received.payload; a.count < dataShardCount {
 		return nil, false
 	}
 	shards := a.shards

@@ -21,7 +21,7 @@ func TestAnyThreeShardsRestoreAFrameOnce(t *testing.T) {
 				if arrived>>index&1 == 0 {
 					continue
 				}
-				restored, shouldAcknowledge := assembly.add(packet{typeShard, frameID + uint32(index), append([]byte{byte(index)}, shard...)})
+				restored, shouldAcknowledge := assembly.add(packet{typeShard, frameID + uint32(index), uint32(index), shard})
 				if restored != nil && !bytes.Equal(restored, frame) {
 					t.Fatalf("shards %06b of %d bytes restore another frame", arrived, size)
 				} else if restored != nil {
@@ -47,7 +47,7 @@ func FuzzShardAssembly(f *testing.F) {
 			if len(payload) == 0 {
 				return
 			}
-			if frame, _ := assembly.add(packet{typeShard, uint32(payload[0]), payload}); frame != nil && count+1 < dataShardCount {
+			if frame, _ := assembly.add(packet{typeShard, uint32(payload[0]), uint32(payload[0]), payload[1:]}); frame != nil && count+1 < dataShardCount {
 				t.Fatalf("%d shards restored %x", count+1, frame)
 			}
 		}

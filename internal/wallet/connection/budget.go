@@ -10,10 +10,10 @@ import (
 )
 
 // Invariant: from the first unanswered datagram until an entry answers, the datagrams of any budgetSlots have at most
-// budgetPercent of the bytes that a healthy link needs for them. Only a verified download of a roster is exempt, and
+// the bytes that a healthy link carries in them, in both directions. Only a verified download of a roster is exempt, and
 // the retransmissions before the search, since a packet that misses its slot costs privacy. See journal/phone-byte-budget.md.
 const (
-	budgetSlots, budgetPercent = 6, 150
+	budgetSlots = 6
 	// fallbackSetupSize is the bytes of a TCP connection attempt that gets no answer: eight SYNs.
 	fallbackSetupSize = 8 * 60
 	// maxPingSize exceeds a session's datagrams that hold no frame.
@@ -77,8 +77,7 @@ func (c *Connection) computeBudget() int {
 	if current := c.entries.current; current != nil {
 		link, empty.Address = current.Link, current.endpoint.address
 	}
-	slotSize := phonelink.ComputeSlotSize(link, message.UplinkSize, empty.WireSize())
-	return budgetSlots * slotSize * budgetPercent / 100
+	return budgetSlots * phonelink.ComputeSlotSize(link, message.UplinkSize, message.MinSlotFrameSize, empty.WireSize())
 }
 
 // canAfford reports whether the budget has room for size bytes at level.

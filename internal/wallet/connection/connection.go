@@ -213,6 +213,9 @@ func (c *Connection) advance(now time.Time) {
 		// A frame that was just sent may have started a silence.
 		next = gridtimer.Earliest(next, c.getSearchTime(now))
 	}
+	if previous := c.entries.previous; previous != nil {
+		next = gridtimer.Earliest(next, previous.FlushRepeatRequest(now, previous.send))
+	}
 	if !next.Equal(c.wakeAt) {
 		c.wakeAt = next
 		c.timer.Reset(gridtimer.ClampDelay(time.Until(next)))

@@ -88,6 +88,7 @@ func TestLinkBudget(t *testing.T) {
 				datagramCounts := n.countDatagrams(phones)
 				var leadSum time.Duration
 				var frameOffsets []time.Duration
+				var lostCount uint64
 				for range *linkSlotCount {
 					time.Sleep(slotLength)
 					for _, phone := range phones {
@@ -97,6 +98,9 @@ func TestLinkBudget(t *testing.T) {
 							frameOffsets,
 							phone.entries.current.beaconAt.Sub(n.Chain.Genesis.Time)%slotLength,
 						)
+						if time.Since(phone.entries.current.beaconAt) > slotLength {
+							lostCount++
+						}
 						phone.mutex.Unlock()
 					}
 				}
@@ -113,12 +117,14 @@ func TestLinkBudget(t *testing.T) {
 				})
 				slices.Sort(frameOffsets)
 				n.t.Logf(
-					"slot frames arrive at T+%v (median) and T+%v (p99)",
+					"slot frames arrive at T+%v (median), T+%v (p99) and T+%v (p99.9); %d had not by T+7s",
 					frameOffsets[frameCount/2],
 					frameOffsets[frameCount*99/100],
+					frameOffsets[frameCount*999/1000],
+					lostCount,
 				)
 				// The margins allow for the variance of a short run.
-				if lead > limit.lead || missedCount > 5+frameCount/2000 || sent+received > limit.bytesPerHour {
+				if lead > limit.lead || missedCount+lostCount > 5+frameCount/2000 || sent+received > limit.bytesPerHour {
 					n.t.Errorf("expected at most %+v, and under 0.05%% missed slots", limit)
 				}
 			})

@@ -15,6 +15,7 @@ import (
 	"github.com/bilvana/mixledger/internal/lab/bench/record"
 	"github.com/bilvana/mixledger/internal/lab/bench/scenario"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
+	"github.com/bilvana/mixledger/internal/transport/phonelink"
 )
 
 // Datagram is one datagram on a phone's link, as seen at the phone.
@@ -43,7 +44,7 @@ const (
 const (
 	maxControlBytes = 100
 	// linkOverhead is what the headers and the phone link add to a frame or a shard.
-	linkOverhead = 54
+	linkOverhead = 28 + phonelink.UplinkOverhead
 	frameBytes   = linkOverhead + message.UplinkSize
 	// shardBytes is a third of a frame and its padding byte, rounded up.
 	shardBytes = linkOverhead + (message.UplinkSize+3)/3

@@ -75,6 +75,9 @@ const (
 	DirectoryFrameCount = 8
 )
 
+// MinSlotFrameSize is the size of a slot's frame with a reply and the shortest compact proof.
+const MinSlotFrameSize = 1 + 4 + 2*len(chain.Hash{}) + len(chain.Signature{}) + 1 + ReplySize
+
 // The first byte of a downlink frame says which sections follow, in this order.
 const (
 	hasProof = 1 << iota

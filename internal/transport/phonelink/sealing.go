@@ -1,0 +1,107 @@
+package phonelink
+
+import (
+	"crypto/cipher"
+	"encoding/binary"
+	"math"
+	"time"
+
+	"github.com/flynn/noise"
+	"golang.org/x/crypto/chacha20poly1305"
+)
+
+// The header of a session's datagram is its type, the session index (uplink only) and a sequence field, which holds a
+// distance and the low bits of the counter. The header is the associated data, and the whole counter is the nonce.
+const (
+	indexSize, sequenceSize = 3, 2
+	indexLimit              = 1 << (8 * indexSize)
+	downlinkHeaderSize      = 1 + sequenceSize
+	uplinkHeaderSize        = downlinkHeaderSize + indexSize
+
+	counterBits = 10
+	counterMask = 1<<counterBits - 1
+	maxDistance = math.MaxUint16 >> counterBits
+	// maxCounterAge is how far below the highest received counter a sequence field can point. It covers the replay window.
+	maxCounterAge = 128
+)
+
+// packet is a decrypted datagram.
+type packet struct {
+	kind    byte
+	counter uint32
+	// distance is counter minus the counter of the first datagram of the same frame.
+	distance uint32
+	payload  []byte
+}
+
+// newSessionCipher returns the cipher of Noise's transport messages. That of the noise package allocates each nonce.
+func newSessionCipher(state *noise.CipherState) cipher.AEAD {
+	key := state.UnsafeKey()
+	aead, err := chacha20poly1305.New(key[:])
+	if err != nil {
+		panic(err) // The key size is a constant.
+	}
+	return aead
+}
+
+func appendIndex(data []byte, index uint32) []byte {
+	return append(data, byte(index>>16), byte(index>>8), byte(index))
+}
+
+func decodeIndex(data []byte) uint32 {
+	return uint32(data[0])<<16 | uint32(binary.BigEndian.Uint16(data[1:]))
+}
+
+// getNonce returns Noise's nonce for counter, which is valid until the next call.
+func (c *channel) getNonce(counter uint32) []byte {
+	binary.LittleEndian.PutUint32(c.nonce[4:], counter)
+	return c.nonce[:]
+}
+
+// seal returns the datagram with the next counter, whose payload is prefix and then content.
+func (c *channel) seal(kind byte, distance uint32, prefix, content []byte) []byte {
+	datagram := append(make([]byte, 0, uplinkHeaderSize+len(prefix)+len(content)+tagSize), kind)
+	if c.isPhone {
+		datagram = appendIndex(datagram, c.index)
+	} else if c.isIsolated {
+		datagram[0] |= flagIsolated
+	}
+	header := binary.BigEndian.AppendUint16(datagram, uint16(distance<<counterBits|c.nextCounter&counterMask))
+	plaintext := append(append(header, prefix...), content...)[len(header):]
+	sealed := c.sendCipher.Seal(plaintext[:0], c.getNonce(c.nextCounter), plaintext, header)
+	c.nextCounter++
+	return header[:len(header)+len(sealed)]
+}
+
+// expandCounter returns the first counter with the low bits of sequence that is at most maxCounterAge below highest.
+func expandCounter(sequence, highest uint32) uint32 {
+	lowest := highest - min(highest, maxCounterAge)
+	return lowest + (sequence-lowest)&counterMask
+}
+
+func (c *channel) open(now time.Time, datagram []byte) (packet, error) {
+	headerSize := uplinkHeaderSize
+	if c.isPhone {
+		headerSize = downlinkHeaderSize
+	}
+	if len(datagram) < headerSize+tagSize || len(datagram) > maxDatagramSize {
+		return packet{}, ErrMalformed
+	}
+	sequence := uint32(binary.BigEndian.Uint16(datagram[headerSize-sequenceSize:]))
+	counter := expandCounter(sequence, uint32(c.counters.Highest()))
+	payload, err := c.receiveCipher.Open(nil, c.getNonce(counter), datagram[headerSize:], datagram[:headerSize])
+	if err != nil {
+		return packet{}, ErrMalformed
+	}
+	if !c.counters.Add(uint64(counter)) {
+		return packet{}, ErrReplay
+	}
+	c.lastHeard = now
+	if c.isPhone && c.isNewest(counter) {
+		c.isIsolated = datagram[0]&flagIsolated != 0
+	}
+	return packet{datagram[0] &^ flagIsolated, counter, sequence >> counterBits, payload}, nil
+}
+
+// isNewest reports whether counter is the highest that was received.
+func (c *channel) isNewest(counter uint32) bool { return uint64(counter) == c.counters.Highest() }
