@@ -18,8 +18,8 @@ import (
 const (
 	fixturePhoneCount = 300
 	fixtureSlotCount  = 20
-	fixtureOnionBytes = 582
-	fixtureShardBytes = 231
+	fixtureOnionBytes = 578
+	fixtureShardBytes = 227
 	fixtureBalance    = 1000
 	fixtureScenario   = `capture = true
 [validators]

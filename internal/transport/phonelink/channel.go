@@ -184,7 +184,7 @@ func (c *channel) sendCopy(
 		send(c.seal(kind, distance, nil, data))
 		return
 	}
-	if kind = typePeriodicFrame; len(frame.transmissions) == 1 && c.periodic.recordFrame(now, frame.period) {
+	if kind = typePeriodicFrame; len(frame.transmissions) == 1 && c.periodic.recordFrame(now, frame.period, c.isIsolated) {
 		kind, frame.isHeld = typeHeldFrame, true
 	}
 	announcement := c.periodic.encodeAnnouncement(now)

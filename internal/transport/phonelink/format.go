@@ -49,8 +49,8 @@ const (
 	tagSize       = 16
 	keySize       = 32
 	timeSize      = 6
-	// An acknowledgement holds the low bits of a counter and, from the entry, those of the arrival time.
-	ackCounterSize, ackTimeSize = 2, 4
+	// An acknowledgement holds the low bits of a counter and, from the entry, the arrival time.
+	ackCounterSize = 2
 
 	handshakeHeaderSize = 1 + attemptIDSize
 	initiationSize      = handshakeHeaderSize + keySize + keySize + tagSize + token.Size + tagSize
@@ -137,12 +137,6 @@ func decodeTime(data []byte) time.Time {
 	var encoded [8]byte
 	copy(encoded[8-timeSize:], data)
 	return time.UnixMilli(int64(binary.BigEndian.Uint64(encoded[:])))
-}
-
-// expandTime returns the time nearest to expected whose Unix milliseconds end with the 32 bits in data.
-func expandTime(data []byte, expected time.Time) time.Time {
-	reference := expected.UnixMilli()
-	return time.UnixMilli(reference + int64(int32(binary.BigEndian.Uint32(data)-uint32(reference))))
 }
 
 // isPublicResponse reports whether a datagram that a Server sends is one that anybody can cause, without a token.

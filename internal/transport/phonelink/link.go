@@ -228,11 +228,14 @@ func (l *Link) ComputeLead() time.Duration {
 }
 
 // Send queues frame for the next Flush, which retransmits it until deadline. It retains
-// frame. An empty frame is a ping: the entry acknowledges it and delivers nothing.
+// frame. An empty frame is a ping: the entry acknowledges it, and repeats a held periodic frame.
 func (l *Link) Send(frame []byte, deadline time.Time) error {
 	queued := outgoingFrame{data: frame, deadline: deadline}
-	if l.isEntryBusy && len(frame) == 0 {
-		queued.extraTimeout = busyPingDelay
+	if len(frame) == 0 {
+		l.periodic.hasRequested = true
+		if l.isEntryBusy {
+			queued.extraTimeout = busyPingDelay
+		}
 	}
 	return l.channel.enqueue(queued)
 }
@@ -276,7 +279,7 @@ func ComputeSlotSize(link *Link, uplinkSize, downlinkSize, headerSize int) int {
 	if link != nil && link.isCoded() {
 		sentBytes = shardCount * (headerSize + UplinkOverhead + GetShardSize(uplinkSize))
 	}
-	return sentBytes + 2*(headerSize+downlinkHeaderSize+tagSize) + ackCounterSize + ackTimeSize + announcementSize + downlinkSize
+	return sentBytes + 2*(headerSize+downlinkHeaderSize+tagSize) + ackCounterSize + timeSize + announcementSize + downlinkSize
 }
 
 // UseStream says that the datagrams travel over TCP, which repairs losses itself and delivers in order.
@@ -314,9 +317,8 @@ func (l *Link) HandleDatagram(now time.Time, datagram []byte, send func([]byte))
 			send(l.channel.seal(typePathResponse, 0, nil, received.payload))
 		}
 		return Event{}, nil
-	case (received.kind == typeAck || received.kind == typeDelayedAck) && len(received.payload) == ackCounterSize+ackTimeSize:
-		arrivedAt := expandTime(received.payload[ackCounterSize:], l.ToNetworkTime(now))
-		isDelayed := received.kind == typeDelayedAck
+	case (received.kind == typeAck || received.kind == typeDelayedAck) && len(received.payload) == ackCounterSize+timeSize:
+		arrivedAt, isDelayed := decodeTime(received.payload[ackCounterSize:]), received.kind == typeDelayedAck
 		frame, roundTrip, found := l.channel.acceptAck(now, received.payload, isDelayed)
 		if found {
 			l.addArrival(roundTrip, arrivedAt, isDelayed)

@@ -18,8 +18,9 @@ const (
 	// A late frame costs more in requests than a held one saves. So a frame announces nothing if over maxLateCount of the
 	// last eight were late.
 	maxLateCount = 2
-	// maxRepeatRequests bounds the requests for one frame. Their intervals are one timeout, and then four times the last.
-	maxRepeatRequests = 4
+	// The intervals of the requests for one frame are one timeout, and then four times the last. A ping also counts as a
+	// request, and a phone pings for an overdue frame unless its entry is busy.
+	maxRepeatRequests, maxBusyRepeatRequests = 2, 4
 
 	// The payload of a periodic frame starts with the time until the next one is due, or 0.
 	announcementSize, announcementUnit = 2, 10 * time.Millisecond
@@ -36,9 +37,9 @@ type periodicSender struct {
 }
 
 // recordFrame notes the first transmission of a frame, and reports whether it is held.
-func (p *periodicSender) recordFrame(now time.Time, period time.Duration) (isHeld bool) {
+func (p *periodicSender) recordFrame(now time.Time, period time.Duration, isIsolated bool) (isHeld bool) {
 	delay, tolerance := now.Sub(p.sentAt.Add(period)), period/toleranceDivisor
-	isHeld = p.isAnnounced && !p.dueAt.IsZero() && delay.Abs() <= tolerance
+	isHeld = p.isAnnounced && !isIsolated && !p.dueAt.IsZero() && delay.Abs() <= tolerance
 	if p.lateHistory <<= 1; !p.sentAt.IsZero() && delay > tolerance {
 		p.lateHistory |= 1
 	}
@@ -72,11 +73,13 @@ type periodicReceiver struct {
 	// requestAt is when to request the next frame, or zero. No request leaves after deadline.
 	requestAt, deadline time.Time
 	requestCount        int
+	// hasRequested is set by a request or a ping, which may cross the frame.
+	hasRequested bool
 }
 
 // acceptPeriodicFrame returns the frame in received, or nil for a duplicate.
 func (l *Link) acceptPeriodicFrame(now time.Time, received packet, send func([]byte)) []byte {
-	if received.kind != typeHeldFrame || l.periodic.requestCount > 0 {
+	if received.kind != typeHeldFrame || l.periodic.hasRequested {
 		l.channel.sendAck(typeAck, received.counter, nil, send)
 	}
 	wait := time.Duration(binary.BigEndian.Uint16(received.payload)) * announcementUnit
@@ -97,11 +100,14 @@ func (l *Link) FlushRepeatRequest(now time.Time, send func([]byte)) time.Time {
 	if state.requestAt.IsZero() || now.Before(state.requestAt) {
 		return state.requestAt
 	}
-	if !now.After(state.deadline) && !l.channel.isExhausted() {
+	// An isolated entry's frames are late, and it holds none.
+	if !now.After(state.deadline) && !l.IsIsolated() && !l.channel.isExhausted() {
 		send(l.channel.seal(typeRepeatRequest, 0, nil, nil))
 	}
 	state.requestAt = now.Add(l.Timeout() << (2 * state.requestCount))
-	if state.requestCount++; state.requestCount == maxRepeatRequests || state.requestAt.After(state.deadline) {
+	state.requestCount, state.hasRequested = state.requestCount+1, true
+	isLast := state.requestCount >= maxBusyRepeatRequests || state.requestCount >= maxRepeatRequests && !l.isEntryBusy
+	if isLast || state.requestAt.After(state.deadline) {
 		state.requestAt = time.Time{}
 	}
 	return state.requestAt

@@ -37,7 +37,7 @@ func newPeriodicRun(f *fixture) *periodicRun {
 func (r *periodicRun) sendAndWait(duration time.Duration) (delay time.Duration) {
 	sentAt := time.Now()
 	r.counts = map[byte]int{}
-	must(0, r.link.Send(nil, sentAt.Add(time.Second))) // Keeps the session open.
+	must(0, r.link.Send([]byte{1}, sentAt.Add(time.Second))) // Keeps the session open.
 	must(0, r.session.SendPeriodic([]byte{1}, testPeriod*6/10, testPeriod))
 	for ; time.Since(sentAt) < duration; time.Sleep(10 * time.Millisecond) {
 		for ; len(r.inFlight) > 0 && !r.inFlight[0].arrivesAt.After(time.Now()); r.inFlight = r.inFlight[1:] {
@@ -77,7 +77,7 @@ func TestPunctualPeriodicFrameIsOneDatagram(t *testing.T) {
 		r := newPeriodicRun(f)
 		for _, shift := range []time.Duration{0, 200 * time.Millisecond, -200 * time.Millisecond, 0} {
 			delay := r.sendAndWait(testPeriod + shift)
-			if delay != oneWayDelay || r.counts[typeHeldFrame] != 1 || len(r.counts) != 2 { // The other is the ping.
+			if delay != oneWayDelay || r.counts[typeHeldFrame] != 1 || len(r.counts) != 2 { // The other is the phone's frame.
 				f.t.Errorf("the frame took %v and the datagrams %v, expected one held frame", delay, r.counts)
 			}
 		}
@@ -110,9 +110,22 @@ func TestLostPeriodicFrameCostsARoundTripWheneverItLeaves(t *testing.T) {
 func TestHeldFrameSurvivesLostRequestsAndRetransmissions(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		r := newPeriodicRun(f)
+		r.link.SetBusy(true)
 		r.dropFirst(map[byte]int{typeHeldFrame: 1, typeRepeatRequest: 2, typePeriodicFrame: 1})
 		if delay := r.sendAndWait(testPeriod); delay == 0 {
 			f.t.Errorf("the frame did not arrive after %v", r.counts)
+		}
+	})
+}
+
+func TestPingRepeatsAHeldFrame(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		r := newPeriodicRun(f)
+		r.dropFirst(map[byte]int{typeHeldFrame: 1, typeRepeatRequest: maxRepeatRequests})
+		r.sendAndWait(testPeriod / 2)
+		f.queueFrame(r.link, nil)
+		if down := f.exchange(phoneAddress, f.takeUp()...); len(down) != 2 || down[1][0] != typePeriodicFrame {
+			f.t.Errorf("the ping caused %x, expected its acknowledgement and the frame", down)
 		}
 	})
 }

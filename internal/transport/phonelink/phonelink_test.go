@@ -355,7 +355,7 @@ func TestSessionEnds(t *testing.T) {
 func FuzzDatagrams(f *testing.F) {
 	f.Add(typeFrame, []byte{0, 1})
 	f.Add(typeFrame, []byte{200})
-	f.Add(typeAck, []byte{0, 0, 255, 255, 255, 255})
+	f.Add(typeAck, []byte{0, 0, 255, 255, 255, 255, 255, 255})
 	f.Add(typeHeldFrame, []byte{255})
 	f.Add(typePeriodicFrame, []byte{0, 1, 2})
 	f.Add(typeRepeatRequest, []byte{})

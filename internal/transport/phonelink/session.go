@@ -1,7 +1,6 @@
 package phonelink
 
 import (
-	"encoding/binary"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/gridtimer"
@@ -87,8 +86,11 @@ func (s *Session) receive(now, networkTime time.Time, from path, received packet
 	if from != s.path && link.isNewest(received.counter) && !link.isExhausted() && allowAnswer() {
 		defer func() { sendToSource(link.seal(typePathChallenge, 0, nil, s.computePathCookie(from))) }()
 	}
-	if received.kind == typeRepeatRequest {
+	isPing := received.kind == typeFrame && len(received.payload) == 0
+	if isPing || received.kind == typeRepeatRequest {
 		link.acceptRepeatRequest()
+	}
+	if received.kind == typeRepeatRequest {
 		return nil, nil
 	}
 	if received.kind == typeAck {
@@ -106,12 +108,10 @@ func (s *Session) receive(now, networkTime time.Time, from path, received packet
 	kind := typeAck
 	if s.server.isBacklogged(now) {
 		// The first acknowledgement of a repeated frame is probably still on its way.
-		isPing := len(received.payload) == 0
 		kind, shouldAcknowledge = typeDelayedAck, frame != nil || isPing
 	}
 	if shouldAcknowledge {
-		arrivalTime := binary.BigEndian.AppendUint32(make([]byte, 0, ackTimeSize), uint32(networkTime.UnixMilli()))
-		link.sendAck(kind, received.counter, arrivalTime, sendToSource)
+		link.sendAck(kind, received.counter, appendTime(make([]byte, 0, timeSize), networkTime), sendToSource)
 	}
 	return frame, nil
 }

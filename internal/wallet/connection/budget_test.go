@@ -30,7 +30,7 @@ func (n *testNetwork) setDead(count int, isDead bool) {
 	}
 }
 
-func TestPhoneThatReachesNoEntrySendsAtMostHalfMoreAndResumesAtOnce(t *testing.T) {
+func TestPhoneThatReachesNoEntryUsesAtMostItsUsualDataAndResumesAtOnce(t *testing.T) {
 	const entryCount = 8
 	for name, deadCount := range map[string]int{"all validators": entryCount + 2, "entries": entryCount} {
 		for _, link := range []string{lossless, lossless2G} {
@@ -43,7 +43,9 @@ func TestPhoneThatReachesNoEntrySendsAtMostHalfMoreAndResumesAtOnce(t *testing.T
 						phone.start()
 						time.Sleep(3 * slotLength)
 						healthyAt := time.Now()
+						receivedBefore := phone.GetStatus().Usage.BytesReceived
 						time.Sleep(3 * time.Minute)
+						usualReceived := int(phone.GetStatus().Usage.BytesReceived-receivedBefore) / 3
 						n.AdvanceToOffset(offset)
 						failedAt, home := time.Now(), phone.GetStatus().Entry
 						n.setDead(deadCount, true)
@@ -57,8 +59,8 @@ func TestPhoneThatReachesNoEntrySendsAtMostHalfMoreAndResumesAtOnce(t *testing.T
 							ratios = append(ratios, float64(total)/float64(usual))
 						}
 						n.t.Logf("a minute has %.2f to %.2f times the usual %d bytes", slices.Min(ratios), slices.Max(ratios), usual)
-						if slices.Max(ratios) > 1.5 || ratios[len(ratios)-1] < 0.75 {
-							n.t.Errorf("the last minute has %.2f times the usual bytes; expected at least 0.75, and never over 1.5", ratios[len(ratios)-1])
+						if limit := 1 + float64(usualReceived)/float64(usual); slices.Max(ratios) > limit || ratios[len(ratios)-1] < 0.75 {
+							n.t.Errorf("the last minute has %.2f times the usual bytes; expected at least 0.75, and never over %.2f", ratios[len(ratios)-1], limit)
 						}
 						if !phone.GetStatus().IsNetworkDown {
 							n.t.Errorf("status is %+v, expected IsNetworkDown", phone.GetStatus())

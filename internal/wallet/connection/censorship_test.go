@@ -19,7 +19,7 @@ import (
 // are equal, that exit is probably pinned. The caller holds the network's mutex.
 func (n *testNetwork) findProbe(middles, exits []chain.ValidatorID, frames [][]byte, lastExits *[2]uint16) []byte {
 	for index, frame := range frames {
-		uplink, _ := message.DecodeUplink(frame)
+		uplink, _ := n.decodeUplink(frame)
 		label := onion.Label{Slot: uplink.Slot, IsBatched: true}
 		outer := n.unwrapLayer(middles, label, slices.Clone(uplink.Packet))
 		if outer == nil {
@@ -65,7 +65,7 @@ func (n *testNetwork) forwardOnlyProbes(middles, exits []chain.ValidatorID) {
 		entry := n.Validators[0]
 		entry.RewriteFrame = n.rewriteDownlink(func(downlink *message.Downlink) { downlink.Tag = max(downlink.Tag, 1) })
 		entry.AcceptFrame = func(session *phonelink.Session, frame []byte) bool {
-			uplink, err := message.DecodeUplink(frame)
+			uplink, err := n.decodeUplink(frame)
 			if err == nil && uplink.Kind == message.UplinkPayload {
 				if pendingFrames[session] == nil {
 					time.AfterFunc(pairTimeout, func() { forwardProbe(session) })
@@ -137,7 +137,7 @@ func TestUnansweredRequestReachesFewExitsAndOneRecipientPerLayer(t *testing.T) {
 		}
 		n.Update(func() {
 			n.Validators[0].AcceptFrame = func(_ *phonelink.Session, frame []byte) bool {
-				if uplink, _ := message.DecodeUplink(frame); uplink.Kind == message.UplinkPayload {
+				if uplink, _ := n.decodeUplink(frame); uplink.Kind == message.UplinkPayload {
 					label := onion.Label{Slot: uplink.Slot, IsBatched: true}
 					outer := unwrapOnce(chain.LayerMiddle, label, uplink.Packet)
 					if message.BodyKind(unwrapOnce(chain.LayerExit, label, outer.Content).Content[0]) == message.BodyRequest {

@@ -32,7 +32,7 @@ func (n *testNetwork) unwrapLayer(colluders []chain.ValidatorID, label onion.Lab
 // and shouldAnswer returns true, the entry returns their reply. shouldAnswer runs with the network's mutex held.
 func (n *testNetwork) answerOnlyCover(colluders []chain.ValidatorID, shouldAnswer func() bool) {
 	acceptFrame := func(session *phonelink.Session, frame []byte) bool {
-		uplink, err := message.DecodeUplink(frame)
+		uplink, err := n.decodeUplink(frame)
 		if err != nil || uplink.Kind != message.UplinkPayload || !shouldAnswer() {
 			return uplink.Kind == message.UplinkDirectory
 		}

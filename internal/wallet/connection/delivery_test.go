@@ -131,7 +131,7 @@ func TestPhoneLeavesAnEntryThatPassesOnlyWhatItCanTellFromPayments(t *testing.T)
 }
 
 // A halt that follows a failure also has a suspicion certificate in each slot, and an entry that stays dead.
-func TestHaltAddsAtMostATenthToAPhonesData(t *testing.T) {
+func TestHaltAddsAtMost145BytesPerSlotToAPhonesData(t *testing.T) {
 	const phoneCount, controlSlotCount = 6, 46
 	for _, cause := range []string{"no quorum", "isolated entries", "dead entry"} {
 		for _, slotCount := range []int{3, 10, 100} {
@@ -140,7 +140,7 @@ func TestHaltAddsAtMostATenthToAPhonesData(t *testing.T) {
 					var phones []*testPhone
 					for account := range uint32(phoneCount) {
 						phone := n.newPhoneOfEntry(account, lossless, 0)
-						// One probe more or less is 5% of the shortest measurement.
+						// One probe more or less is most of the limit in the shortest measurement.
 						phone.settings.TimingSeed = [32]byte{1, byte(account)}
 						phones = append(phones, phone.start())
 					}
@@ -165,10 +165,10 @@ func TestHaltAddsAtMostATenthToAPhonesData(t *testing.T) {
 					for id := range chain.ValidatorID(6) {
 						n.GetServer(id).SetIsolated(cause == "isolated entries")
 					}
-					ratio := measureBytesPerSlot(slotCount) / control
-					n.t.Logf("%.0f B per slot, and %.3f times that in the halt", control, ratio)
-					if ratio > 1.1 {
-						n.t.Error("expected at most 1.1 times")
+					excess := measureBytesPerSlot(slotCount) - control
+					n.t.Logf("%.0f B per slot, and %.0f B more in the halt", control, excess)
+					if excess > 145 {
+						n.t.Error("expected at most 145 B more")
 					}
 				})
 			})

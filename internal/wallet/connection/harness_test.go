@@ -12,6 +12,7 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/lab/phonenet"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 	"github.com/bilvana/mixledger/internal/transport/phonelink"
 )
 
@@ -41,6 +42,13 @@ func runNetwork(t *testing.T, entryCount int, adjust func(*chain.Parameters), te
 	phonenet.Run(t, entryCount, adjust, func(t *testing.T, n *phonenet.Network) {
 		test(&testNetwork{n, t, NewNetwork(n.Chain.Genesis, n.Chain.Scheme)})
 	})
+}
+
+// decodeUplink returns frame with its whole slot number.
+func (n *testNetwork) decodeUplink(frame []byte) (message.Uplink, error) {
+	uplink, err := message.DecodeUplink(frame)
+	uplink.Complete(n.Chain.Genesis.GetSlot(time.Now()), 0)
+	return uplink, err
 }
 
 // testWallet repeats one signed query in every packet from request until it has an answer and that answer's header.

@@ -12,7 +12,7 @@ import (
 
 // A phone that avoids an honest entry is apart from that entry's other phones for 60 slots.
 
-const ackSize = 29
+const ackSize = 27
 
 // startSeededPhone returns a phone of entry 0 whose send times depend only on seed.
 func (n *testNetwork) startSeededPhone(link string, seed byte) *testPhone {

@@ -142,7 +142,7 @@ func TestEntryAndOneExitInTenDoNotLinkAPhoneAfterOnePayment(t *testing.T) {
 				time.Sleep(2 * slotLength)
 				n.Update(func() {
 					n.Validators[0].AcceptFrame = func(session *phonelink.Session, frame []byte) bool {
-						if uplink, _ := message.DecodeUplink(frame); uplink.Kind == message.UplinkPayload {
+						if uplink, _ := n.decodeUplink(frame); uplink.Kind == message.UplinkPayload {
 							entryHops[session] = append(
 								entryHops[session],
 								hop{uplink.Slot, chain.ValidatorID(uplink.Instruction.Next)},

@@ -24,7 +24,7 @@ func (n *testNetwork) recordAcceptedFrames() *int {
 	n.Update(func() {
 		for _, validator := range n.Validators {
 			validator.AcceptFrame = func(session *phonelink.Session, frame []byte) bool {
-				uplink, _ := message.DecodeUplink(frame)
+				uplink, _ := n.decodeUplink(frame)
 				if uplink.Kind != message.UplinkPayload {
 					return true
 				}

@@ -2,6 +2,7 @@ package message
 
 import (
 	"encoding/binary"
+	"math"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
@@ -19,12 +20,21 @@ const (
 	UplinkDirectory                       // no packet; only for a phone that cannot route
 )
 
-// UplinkSize is the size of a frame with a packet.
-const UplinkSize = 1 + chain.DirectoryRequestSize + 4 + 1 + 1 + 4 + 4 + OuterPacketSize
+// An uplink frame starts with 16 bits: its kind, and then 0 or the number of the chunk of the next key table that the
+// phone needs, from 1.
+const (
+	chunkNumberBits = 14
+	chunkNumberMask = 1<<chunkNumberBits - 1
+
+	// UplinkSize is the size of a frame with a packet.
+	UplinkSize = 2 + 4 + 1 + 1 + 1 + 1 + 4 + OuterPacketSize
+)
 
 // Uplink is a frame from a phone.
 type Uplink struct {
-	Kind    UplinkKind
+	Kind UplinkKind
+	// Request is sent whole only in UplinkDirectory. A frame with a packet omits an urgent request. Of one for the next
+	// key table it omits the epoch, and rounds the offset down to a multiple of BeaconChunkSize.
 	Request chain.DirectoryRequest
 	// View is the ComputeViewDigest of the phone's header.
 	View uint32
@@ -32,38 +42,62 @@ type Uplink struct {
 	Height uint8
 
 	// The fields below are absent from UplinkDirectory.
-	Tag         uint8 // returns with the reply
-	Slot        uint32
+	Tag  uint8  // returns with the reply
+	Slot uint32 // only its low byte is sent
+	// Cohort is that of the packet's label.
+	Cohort      chain.Cohort
 	Instruction onion.Instruction
 	Packet      []byte
 }
 
 // Encode returns the frame.
 func (u Uplink) Encode() []byte {
-	frame := binary.BigEndian.AppendUint32(u.Request.Append(append(make([]byte, 0, UplinkSize), byte(u.Kind))), u.View)
-	frame = append(frame, u.Height)
-	if u.Kind == UplinkDirectory {
-		return frame
+	first := uint16(u.Kind) << chunkNumberBits
+	if u.Kind != UplinkDirectory && u.Request.Object.Kind == chain.ObjectMixKeys && !u.Request.Urgent {
+		first |= 1 + u.Request.Offset/BeaconChunkSize
 	}
-	return append(u.Instruction.Append(binary.BigEndian.AppendUint32(append(frame, u.Tag), u.Slot)), u.Packet...)
+	frame := binary.BigEndian.AppendUint16(make([]byte, 0, UplinkSize), first)
+	frame = append(binary.BigEndian.AppendUint32(frame, u.View), u.Height)
+	if u.Kind == UplinkDirectory {
+		return u.Request.Append(frame)
+	}
+	return append(u.Instruction.Append(append(frame, u.Tag, uint8(u.Slot), byte(u.Cohort))), u.Packet...)
 }
 
-// DecodeUplink parses frame, which the result aliases.
+// DecodeUplink parses frame, which the result aliases. Complete restores what the frame omits.
 func DecodeUplink(frame []byte) (Uplink, error) {
 	reader := wire.NewReader(frame)
-	uplink := Uplink{Kind: UplinkKind(reader.Uint8()), Request: chain.ReadDirectoryRequest(reader), View: reader.Uint32()}
-	uplink.Height = reader.Uint8()
-	switch uplink.Kind {
-	case UplinkPayload, UplinkImmediate:
+	first := reader.Uint16()
+	uplink := Uplink{Kind: UplinkKind(first >> chunkNumberBits), View: reader.Uint32(), Height: reader.Uint8()}
+	chunkNumber := int(first & chunkNumberMask)
+	switch {
+	case uplink.Kind == UplinkDirectory && chunkNumber == 0:
+		uplink.Request = chain.ReadDirectoryRequest(reader)
+	case uplink.Kind == UplinkDirectory || uplink.Kind == 0 || (chunkNumber-1)*BeaconChunkSize > math.MaxUint16:
+		reader.Fail("invalid uplink kind %d with chunk number %d", uplink.Kind, chunkNumber)
+	default:
+		if chunkNumber > 0 {
+			uplink.Request.Object = chain.ObjectID{Kind: chain.ObjectMixKeys}
+			uplink.Request.Offset = uint16((chunkNumber - 1) * BeaconChunkSize)
+		}
 		var instruction [4]byte
-		uplink.Tag, uplink.Slot = reader.Uint8(), reader.Uint32()
+		uplink.Tag, uplink.Slot = reader.Uint8(), uint32(reader.Uint8())
+		if uplink.Cohort = chain.Cohort(reader.Uint8()); !uplink.Cohort.IsValid() || uplink.Kind != UplinkPayload && uplink.Cohort != 0 {
+			reader.Fail("invalid cohort %d", uplink.Cohort)
+		}
 		reader.Fill(instruction[:])
 		uplink.Instruction, uplink.Packet = onion.DecodeInstruction(instruction), reader.Bytes(OuterPacketSize)
-	case UplinkDirectory:
-	default:
-		reader.Fail("unknown uplink kind %d", uplink.Kind)
 	}
 	return uplink, reader.Finish()
+}
+
+// Complete sets Slot to the one with its low byte that is nearest to currentSlot, and the epoch of a request for the
+// next key table.
+func (u *Uplink) Complete(currentSlot uint64, nextKeyEpoch uint32) {
+	u.Slot = uint32(currentSlot) + uint32(int8(uint8(u.Slot)-uint8(currentSlot)))
+	if u.Kind != UplinkDirectory && u.Request.Object.Kind == chain.ObjectMixKeys {
+		u.Request.Object.Epoch = nextKeyEpoch
+	}
 }
 
 const (
@@ -121,8 +155,9 @@ func (d Downlink) Encode() []byte {
 	if d.Proof != nil && d.IsCompact {
 		header := &d.Proof.Header
 		frame[0] |= hasCompactProof
-		frame = binary.AppendUvarint(binary.AppendUvarint(frame, header.Height), header.Slot)
-		frame = d.Proof.Certificate.Append(append(append(frame, header.AccountRoot[:]...), header.ExtensionHash[:]...))
+		frame = binary.AppendUvarint(binary.AppendUvarint(frame, header.Height), header.Slot-header.Height)
+		frame = append(append(frame, header.AccountRoot[:]...), header.ExtensionHash[:]...)
+		frame = appendCompactCertificate(frame, &d.Proof.Certificate)
 	} else if d.Proof != nil {
 		frame[0] |= hasProof
 		frame = d.Proof.Append(frame)
@@ -149,6 +184,19 @@ func (d Downlink) Encode() []byte {
 	return frame
 }
 
+func appendCompactCertificate(frame []byte, certificate *chain.Certificate) []byte {
+	frame = binary.AppendUvarint(frame, uint64(certificate.Round))
+	return append(certificate.Signers.Append(frame), certificate.Signature[:]...)
+}
+
+func readCompactCertificate(reader *wire.Reader) chain.Certificate {
+	round := reader.Uvarint()
+	if round > math.MaxUint32 {
+		reader.Fail("certificate has round %d, expected at most %d", round, uint32(math.MaxUint32))
+	}
+	return chain.Certificate{Round: uint32(round), Signers: chain.ReadBitmap(reader), Signature: chain.ReadSignature(reader)}
+}
+
 // DecodeDownlink parses frame, which the result aliases. known supplies the fields that a compact proof omits.
 func DecodeDownlink(frame []byte, known chain.Header) (Downlink, error) {
 	reader := wire.NewReader(frame)
@@ -158,8 +206,10 @@ func DecodeDownlink(frame []byte, known chain.Header) (Downlink, error) {
 	case sections >= sectionLimit || downlink.IsCompact && sections&hasProof != 0:
 		reader.Fail("invalid downlink sections %#x", sections)
 	case downlink.IsCompact:
-		known.Height, known.Slot, known.AccountRoot, known.ExtensionHash = reader.Uvarint(), reader.Uvarint(), chain.ReadHash(reader), chain.ReadHash(reader)
-		downlink.Proof = &chain.BlockProof{Header: known, Certificate: chain.ReadCertificate(reader)}
+		known.Height = reader.Uvarint()
+		known.Slot = known.Height + reader.Uvarint()
+		known.AccountRoot, known.ExtensionHash = chain.ReadHash(reader), chain.ReadHash(reader)
+		downlink.Proof = &chain.BlockProof{Header: known, Certificate: readCompactCertificate(reader)}
 	case sections&hasProof != 0:
 		downlink.Proof = new(chain.ReadBlockProof(reader))
 	}

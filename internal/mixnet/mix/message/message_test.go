@@ -21,6 +21,20 @@ func TestCompactProofRestoresTheHeader(t *testing.T) {
 	}
 }
 
+func TestUplinkWithAPacketHasOneSizeAndIsCompletedAcrossAWrapOfItsSlotByte(t *testing.T) {
+	nextKeys := chain.DirectoryRequest{Object: chain.ObjectID{Kind: chain.ObjectMixKeys, Epoch: 70_000}, Offset: 1023 * BeaconChunkSize}
+	urgent := chain.DirectoryRequest{Object: nextKeys.Object, Urgent: true}
+	for sent, expected := range map[chain.DirectoryRequest]chain.DirectoryRequest{{}: {}, nextKeys: nextKeys, urgent: {}} {
+		for _, currentSlot := range []uint64{0x1ff, 0x200, 0x202} {
+			frame := Uplink{Kind: UplinkPayload, Request: sent, Slot: 0x200, Packet: make([]byte, OuterPacketSize)}.Encode()
+			decoded, err := DecodeUplink(frame)
+			if decoded.Complete(currentSlot, 70_000); err != nil || len(frame) != UplinkSize || decoded.Slot != 0x200 || decoded.Request != expected {
+				t.Errorf("%d bytes gave slot %#x and %+v, %v; expected slot 0x200 and %+v", len(frame), decoded.Slot, decoded.Request, err, expected)
+			}
+		}
+	}
+}
+
 func FuzzDecode(f *testing.F) {
 	reply := make([]byte, ReplySize)
 	f.Add(Uplink{Kind: UplinkPayload, Tag: 3, Slot: 5, Packet: make([]byte, OuterPacketSize)}.Encode())
