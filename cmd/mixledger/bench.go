@@ -37,11 +37,12 @@ type benchHostFlags struct {
 	Out      string `required:"" type:"path" placeholder:"DIRECTORY" help:"Directory for results and logs."`
 	KeepData bool   `help:"Keep the validators' directories after the run."`
 	Profile  bool   `help:"Store pprof profiles beside the logs."`
+	Activity bool   `help:"Measure how long validators compute, send and wait in each step of a slot."`
 }
 
 func (f benchHostFlags) buildOptions() (host.Options, error) {
 	executable, err := os.Executable()
-	return host.Options{Executable: executable, OutputDirectory: f.Out, KeepData: f.KeepData, Profile: f.Profile, Progress: os.Stderr}, err
+	return host.Options{Executable: executable, OutputDirectory: f.Out, KeepData: f.KeepData, Profile: f.Profile, Activity: f.Activity, Progress: os.Stderr}, err
 }
 
 type benchRunCommand struct {

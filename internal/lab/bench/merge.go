@@ -88,8 +88,10 @@ func (m *merger) mergeHosts() {
 		m.record.Commits = append(m.record.Commits, result.Commits...)
 		m.input.Samples = append(m.input.Samples, result.Samples...)
 		observations = append(observations, result.Observations...)
+		m.input.Activities = append(m.input.Activities, result.Activities...)
 	}
 	m.input.Blocks, m.input.Coupling = summary.SummarizeBlocks(observations), summary.MeasureCoupling(observations)
+	m.input.Observations = observations
 }
 
 // mergePayments regenerates the workload and joins it with the workers' outcomes.

@@ -175,6 +175,15 @@ func (v *Validator) FetchProfile(ctx context.Context, name string) ([]byte, erro
 	return v.callAdmin(ctx, http.MethodGet, "/debug/pprof/"+name, nil)
 }
 
+// FetchActivity returns the samples of the running process, if its hooks record them.
+func (v *Validator) FetchActivity(ctx context.Context) (samples []labnode.ActivitySample, err error) {
+	data, err := v.callAdmin(ctx, http.MethodGet, "/activity", nil)
+	if err == nil {
+		err = json.Unmarshal(data, &samples)
+	}
+	return samples, err
+}
+
 func (v *Validator) callAdmin(ctx context.Context, method, path string, body []byte) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, method, "http://"+v.AdminAddress+path, bytes.NewReader(body))
 	if err != nil {

@@ -131,10 +131,11 @@ func (d *degrader) handleDegradations(response http.ResponseWriter, request *htt
 	d.current.Store(&degradations)
 }
 
-// degradedFS delays each File.Sync and SyncDirectory.
+// degradedFS delays and times each File.Sync and SyncDirectory.
 type degradedFS struct {
 	vfs.FS
 	degrader *degrader
+	activity *activityRecorder
 }
 
 func (f degradedFS) OpenReadWrite(name string) (vfs.File, error) {
@@ -142,10 +143,11 @@ func (f degradedFS) OpenReadWrite(name string) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return degradedFile{file, f.degrader}, nil
+	return degradedFile{file, f.degrader, f.activity}, nil
 }
 
 func (f degradedFS) SyncDirectory() error {
+	defer f.activity.addSyncTime(time.Now())
 	f.degrader.delaySync()
 	return f.FS.SyncDirectory()
 }
@@ -153,9 +155,11 @@ func (f degradedFS) SyncDirectory() error {
 type degradedFile struct {
 	vfs.File
 	degrader *degrader
+	activity *activityRecorder
 }
 
 func (f degradedFile) Sync() error {
+	defer f.activity.addSyncTime(time.Now())
 	f.degrader.delaySync()
 	return f.File.Sync()
 }

@@ -32,6 +32,8 @@ type Hooks struct {
 	DisableScheduler bool          `json:"disable_scheduler,omitempty"` // see node.Environment
 	// DatagramCPUTime is spent on each datagram that is sent or received, as by a tunnel on the validator's core.
 	DatagramCPUTime time.Duration `json:"datagram_cpu_ns,omitempty"`
+	// RecordsActivity samples the process 20 times a second, for GET /activity.
+	RecordsActivity bool `json:"records_activity,omitempty"`
 }
 
 // Save stores the hooks in a node directory.
@@ -52,7 +54,7 @@ func LoadHooks(directory string) (hooks Hooks, err error) {
 	return hooks, err
 }
 
-// Install adds the hooks to environment, and PUT /blocked, PUT /degradations and /debug/pprof to its admin server.
+// Install adds the hooks to environment, and PUT /blocked, PUT /degradations, GET /activity and /debug/pprof to its admin server.
 func (h Hooks) Install(environment *node.Environment) (err error) {
 	var profile *netem.Profile
 	if h.LinkProfile != "" {
@@ -72,10 +74,14 @@ func (h Hooks) Install(environment *node.Environment) (err error) {
 		return socket, nil
 	}
 	environment.ReadWallClock = func() time.Time { return time.Now().Add(h.ClockSkew) }
-	environment.WrapDataDirectory = func(data vfs.FS) vfs.FS { return degradedFS{data, &socket.degrader} }
+	environment.WrapDataDirectory = func(data vfs.FS) vfs.FS { return degradedFS{data, &socket.degrader, &socket.activity} }
+	if h.RecordsActivity {
+		go socket.activity.run()
+	}
 	routes := http.NewServeMux()
 	routes.HandleFunc("PUT /blocked", socket.handleBlocked)
 	routes.HandleFunc("PUT /degradations", socket.degrader.handleDegradations)
+	routes.HandleFunc("GET /activity", socket.activity.handleActivity)
 	routes.HandleFunc("GET /debug/pprof/", pprof.Index)
 	routes.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	routes.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
@@ -88,6 +94,7 @@ type filteredSocket struct {
 	udp.Conn
 	blocked         atomic.Pointer[map[netip.AddrPort]bool]
 	degrader        degrader
+	activity        activityRecorder
 	datagramCPUTime time.Duration
 }
 
@@ -105,6 +112,11 @@ func (s *filteredSocket) consumeCPU(batch []udp.Datagram) {
 
 func (s *filteredSocket) Send(batch []udp.Datagram) {
 	s.consumeCPU(batch)
+	var sentBytes int
+	for _, datagram := range batch {
+		sentBytes += datagram.WireSize()
+	}
+	s.activity.sentBytes.Add(int64(sentBytes))
 	s.degrader.sendBatch(s.Conn, s.removeBlocked(batch))
 }
 

@@ -35,7 +35,9 @@ type Options struct {
 	// KeepData keeps the validators' directories after the record is read.
 	KeepData bool
 	// Profile stores CPU and heap profiles of eight validators per layer and a CPU profile of one phone worker.
-	Profile  bool
+	Profile bool
+	// Activity samples each validator for the shares of computing, sending and waiting in the summary.
+	Activity bool
 	Progress io.Writer
 	// Barrier, if not nil, decides when the load starts and when the run ends. Without it, the hosts of a
 	// plan do not communicate.
@@ -88,6 +90,9 @@ func Run(ctx context.Context, p *plan.Plan, options Options) (err error) {
 	group.Wait()
 	r.stopWorkers()
 	r.saveStatuses()
+	if options.Activity && !r.loadStart.IsZero() {
+		r.collectActivity()
+	}
 	r.cluster.Stop()
 	if !r.loadStart.IsZero() {
 		if errors.Is(err, context.Canceled) {
@@ -124,6 +129,7 @@ func (r *run) install() error {
 			config.UplinkMbit = float64(profile.UpBitsPerSecond) / 1e6
 			config.FullHistory = r.host.ExportsLedger && index == r.host.Validators[0] // saveLedger reads its disk.
 			hooks.DisableScheduler = !s.Validators.EgressScheduler
+			hooks.RecordsActivity = r.options.Activity
 			hooks.DatagramCPUTime = s.Validators.DatagramCPUTime.Duration()
 			if s.Emulator {
 				hooks.LinkProfile, hooks.LinkSeed = profile.Name, workload.DrawLinkSeed(s, "validator", index)

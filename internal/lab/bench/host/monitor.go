@@ -12,6 +12,7 @@ import (
 	"github.com/bilvana/mixledger/internal/lab/bench/record"
 	"github.com/bilvana/mixledger/internal/lab/devnet"
 	"github.com/bilvana/mixledger/internal/lab/process"
+	"github.com/bilvana/mixledger/internal/mixnet/mix"
 	"github.com/bilvana/mixledger/internal/node"
 	"github.com/bilvana/mixledger/internal/transport/egress"
 )
@@ -146,7 +147,24 @@ func (m *monitor) refreshStatus(ctx context.Context) {
 			ProposedMs: proposed.Milliseconds(), CommittedMs: committed.Milliseconds(), Metrics: metrics,
 		})
 	}
+	m.updateReleaseTimes(status.Mix.ReleaseTimes)
 	m.status, m.statusJSON = status, body
+}
+
+// updateReleaseTimes completes the last observation until its slot has ended, since replies can leave after the commit.
+func (m *monitor) updateReleaseTimes(times mix.ReleaseTimes) {
+	if len(m.observations) == 0 {
+		return
+	}
+	last := m.observations[len(m.observations)-1]
+	slotStart := time.Duration(last.CommittedMs-int64(last.Metrics["replica.stages.commit_ms"])) * time.Millisecond
+	if time.Since(m.genesisTime) > slotStart+m.blockInterval+clockTolerance {
+		return
+	}
+	data, _ := json.Marshal(times) // It holds only durations.
+	for name, value := range flattenNumbers(data) {
+		last.Metrics["mix.release_times."+name] = value
+	}
 }
 
 func (m *monitor) getStatus() (status node.Status, reachable bool) {

@@ -22,6 +22,7 @@ type Result struct {
 	Commits      []record.Commit
 	Samples      []record.Sample
 	Observations []record.Observation
+	Activities   []record.Activity
 	// Counters holds totals over the host's validators and phones, from the start of the load.
 	Counters map[string]uint64
 	// Resumed is set if the host was started again during the run, which loses its phones.

@@ -142,3 +142,15 @@ type Observation struct {
 	// Metrics holds every number of the status, by its JSON path.
 	Metrics map[string]float64
 }
+
+// Activity holds the samples of a validator's last process, in time order.
+type Activity struct {
+	Validator int
+	Samples   []ActivitySample
+}
+
+// ActivitySample holds totals at TimeMs. IdleMs is the mean of the machine's cores, and SendingMs the time that the
+// sent bytes take at the uplink's rate.
+type ActivitySample struct {
+	TimeMs, CPUMs, IdleMs, SendingMs, SyncMs float64
+}

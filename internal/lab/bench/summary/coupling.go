@@ -32,13 +32,20 @@ type LayerCoupling struct {
 	Proposing Spread `json:"proposing"` // full blocks of its own
 }
 
+func countTransactions(o record.Observation) float64 {
+	return o.Metrics["replica.stages.transaction_count"]
+}
+
+func countLargestBlock(observations []record.Observation) (transactionCount float64) {
+	for _, observation := range observations {
+		transactionCount = max(transactionCount, countTransactions(observation))
+	}
+	return transactionCount
+}
+
 // MeasureCoupling covers the blocks committed after the start of the load.
 func MeasureCoupling(observations []record.Observation) (coupling Coupling) {
-	countTransactions := func(o record.Observation) float64 { return o.Metrics["replica.stages.transaction_count"] }
-	var largest float64
-	for _, observation := range observations {
-		largest = max(largest, countTransactions(observation))
-	}
+	largest := countLargestBlock(observations)
 	for index := range coupling.Layers {
 		var idle, checking, proposing []float64
 		checkers, proposers := map[uint64][]float64{}, map[uint64]float64{}

@@ -25,8 +25,11 @@ type Input struct {
 	Samples []record.Sample
 	Blocks  []Block
 	// SavedBlocks are those of the ledger. Unlike Blocks, they include the ones that no sample observed.
-	SavedBlocks []record.Block
-	Coupling    Coupling
+	SavedBlocks  []record.Block
+	Coupling     Coupling
+	Observations []record.Observation
+	// Activities is empty unless the run recorded them.
+	Activities []record.Activity
 	// PhoneBytes were sent and received during PhoneOnlineHours, summed over the phones.
 	PhoneBytes       uint64
 	PhoneOnlineHours float64
@@ -60,8 +63,9 @@ type Summary struct {
 	PhoneLeads map[string]Spread `json:"phone_lead_ms"`
 	// Stages holds, for each stage of a block, the spread over the load's blocks of the median
 	// validator's time from the slot boundary.
-	Stages   map[string]Spread `json:"stages_ms"`
-	Coupling Coupling          `json:"mix_lateness_p99_ms"`
+	Stages    map[string]Spread `json:"stages_ms"`
+	Coupling  Coupling          `json:"mix_lateness_p99_ms"`
+	Breakdown Breakdown         `json:"breakdown"`
 	// Counters holds totals over all validators and phones, from the start of the load.
 	Counters map[string]uint64 `json:"counters"`
 	// Violations is empty if the record passed its check.
@@ -90,6 +94,7 @@ func Build(input Input) *Summary {
 		Stages:          measureStages(input.Blocks),
 		Counters:        input.Counters,
 		Coupling:        input.Coupling,
+		Breakdown:       input.measureBreakdown(),
 		BlockInterval:   measureBlockInterval(input.Blocks),
 	}
 	for link := range input.Scenario.Phones.Links {
@@ -147,6 +152,7 @@ func (s *Summary) String() string {
 	for _, name := range stageNames {
 		fmt.Fprintf(&text, "stage %-16s p50 %5.0f ms, max %5.0f ms\n", name, s.Stages[name].P50, s.Stages[name].Max)
 	}
+	text.WriteString(s.Breakdown.String())
 	text.WriteString(s.Coupling.String())
 	for _, name := range slices.Sorted(maps.Keys(s.Counters)) {
 		if s.Counters[name] > 0 && !strings.HasPrefix(name, "bytes/") {
