@@ -90,6 +90,7 @@ func (s *chainStore) replayNextBlock() (found bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	defer s.state.FlushOrders()
 	return true, s.applyBlock(b, parsed.Proof.Certificate)
 }
 
@@ -109,7 +110,7 @@ func (s *chainStore) commitBlock(b *block, certificate chain.Certificate, isInLo
 			return
 		}
 	}
-	if record.Height%s.parameters.SnapshotBlocks == 0 {
+	if s.state.FlushOrders(); record.Height%s.parameters.SnapshotBlocks == 0 {
 		s.writeSnapshot()
 	}
 }

@@ -50,7 +50,7 @@ func (b *BodyBuilder) BuildChunk(maxBytes int, batches ...*Batch) (chunk Chunk, 
 			built.candidates = append(built.candidates, *item)
 		}
 	}
-	keys := signerKeys{b.state.keyPages, b.state.roleKeys}
+	keys := signerKeys{roles: b.state.roleKeys}
 	parallel.RunRanges(len(sections), 1, func(start, end int) {
 		for _, section := range sections[start:end] {
 			list := b.state.listSignatures(built.candidates[section.first:][:section.count], keys, make([]bool, section.count))

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/bilvana/mixledger/internal/base/parallel"
+	"github.com/bilvana/mixledger/internal/base/prefetch"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/crypto/curve"
 	"github.com/bilvana/mixledger/internal/crypto/sha256batch"
@@ -122,6 +123,9 @@ func (s *State) dropUnusable(batch *Batch) signerKeys {
 	batch.keyVersion = s.keyVersion
 	accepted := batch.candidates[:0]
 	for index := range batch.candidates {
+		if upcoming := batch.candidates[min(index+2*prefetch.Distance, len(batch.candidates)-1)].account; upcoming < s.summary.AccountCount {
+			prefetch.RequestValue(&s.accounts[upcoming].Sequences)
+		}
 		switch item := &batch.candidates[index]; {
 		case !item.getClass().isAdmissible(s, item):
 			batch.InvalidCount++
@@ -132,7 +136,7 @@ func (s *State) dropUnusable(batch *Batch) signerKeys {
 		}
 	}
 	batch.candidates = accepted
-	return signerKeys{s.keyPages, s.roleKeys}
+	return signerKeys{roles: s.roleKeys}
 }
 
 func (s *State) isStale(item *candidate) bool {
@@ -150,6 +154,7 @@ type signatureList struct {
 	items    []curve.SignedMessage
 	owners   []int32
 	messages []ledger.SignedMessage
+	keyLoader
 }
 
 var signatureLists = sync.Pool{New: func() any { return new(signatureList) }}
@@ -160,8 +165,10 @@ func (s *State) listSignatures(candidates []candidate, keys signerKeys, valid []
 	messages := resetBuffer(list.messages, len(candidates))[:len(candidates)]
 	items, owners := resetBuffer(list.items, len(candidates)), resetBuffer(list.owners, len(candidates))
 	var queue sha256batch.Queue
+	list.loadKeys(s, candidates)
 	for index := range candidates {
 		item := &candidates[index]
+		keys.account = &list.keys[index]
 		unsigned, _ := item.transaction.SplitSignatures()
 		messages[index].QueueTransaction(&queue, s.chainID, unsigned)
 		items, valid[index] = item.getClass().appendSignatures(items, keys, item, messages[index][:])
@@ -170,7 +177,7 @@ func (s *State) listSignatures(candidates []candidate, keys signerKeys, valid []
 		}
 	}
 	queue.Flush()
-	*list = signatureList{items, owners, messages}
+	list.items, list.owners, list.messages = items, owners, messages
 	return list
 }
 

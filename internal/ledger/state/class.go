@@ -31,8 +31,9 @@ func (c *candidate) getClassIndex() int { return int(c.kind.GetClass()) - 1 }
 
 func (c *candidate) getClass() transactionClass { return classes[c.getClassIndex()] }
 
-// signerKeys holds the verification keys of one height. It is immutable.
+// signerKeys holds the keys that can verify a transaction.
 type signerKeys struct {
-	pages []*keyPage
-	roles map[[32]byte]*roleKey
+	roles map[[32]byte]*roleKey // of one height; immutable
+	// account is the key of the transaction's account. listSignatures sets it.
+	account *curve.VerifyKey
 }

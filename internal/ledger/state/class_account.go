@@ -23,8 +23,7 @@ func (accountClass) isStale(s *State, item *candidate) bool {
 
 func (accountClass) appendSignatures(items []curve.SignedMessage, keys signerKeys, item *candidate, message []byte) ([]curve.SignedMessage, bool) {
 	_, signature := item.transaction.SplitSignatures()
-	key := &keys.pages[item.account/keyPageSize][item.account%keyPageSize]
-	return append(items, curve.SignedMessage{Key: key, Message: message, Signature: (*[64]byte)(signature)}), true
+	return append(items, curve.SignedMessage{Key: keys.account, Message: message, Signature: (*[64]byte)(signature)}), true
 }
 
 func (accountClass) resolveConflicts(s *State, items []*candidate) []*candidate {
@@ -45,7 +44,8 @@ func (accountClass) executeTransactions(run *executor, items []*candidate) []*ca
 			rowCount += max(int(items[end].rowCount), 1)
 		}
 		run.preloadAccounts(items[start:end])
-		for _, item := range items[start:end] {
+		for index, item := range items[start:end] {
+			run.prefetchOrders(items[start+index:])
 			run.decodeTransaction(item)
 			if sender := run.peekAccount(item.account); run.summary.Format >= chain.Format5 {
 				run.advanceHorizon(sender)
@@ -56,6 +56,7 @@ func (accountClass) executeTransactions(run *executor, items []*candidate) []*ca
 			run.recordSent(item)
 		}
 		run.hashDirtyAccounts()
+		run.orders.hashPages(run.parentOrders, items[end-1].account)
 	}
 	return items
 }

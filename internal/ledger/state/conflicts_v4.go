@@ -154,8 +154,9 @@ func (e *executor) recordListStart(edit *orderEdit) {
 // hasUnknownList reports whether one of the unknown entries started a list.
 func (e *executor) hasUnknownList(edit *orderEdit) bool {
 	listEnd := e.orders.added[edit.firstAdded:].findListEnd()
-	for _, generation := range e.state.orders.getLog(edit.account).generations[edit.rotationCount:] {
-		listEnd = max(listEnd, generation.listEnd)
+	parentListEnds := e.state.orders.listEnds[edit.account]
+	for _, parentListEnd := range parentListEnds[edit.rotationCount:] {
+		listEnd = max(listEnd, parentListEnd)
 	}
 	return listEnd > 0 && e.peekAccount(edit.account).Sent.Count-listEnd < e.countUnknown()
 }

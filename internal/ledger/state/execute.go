@@ -109,8 +109,7 @@ func (s *State) newExecutor(height uint64) *executor {
 	if spare := s.spareChanges; spare != nil {
 		changes.overlay, changes.tree = spare.overlay, spare.tree
 		changes.removeAccounts()
-		changes.orders = spare.orders
-		changes.orders.edits.length, changes.orders.added = 0, spare.orders.added[:0]
+		changes.orders.reuseBuffers(&spare.orders)
 		changes.chains, changes.sentLog, s.spareChanges = spare.chains, spare.sentLog, nil
 	}
 	run := &executor{changeSet: changes, state: s, editor: s.newSystemEditor(), expirySlot: math.MaxUint64}

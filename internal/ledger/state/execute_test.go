@@ -139,10 +139,31 @@ func TestFullBlockLeavesNoSequenceGap(t *testing.T) {
 
 func TestCommitDoesNotOverwriteKeysThatCheckMayRead(t *testing.T) {
 	f := newOfficeFixture(t, 2, 100)
-	pages := f.state.dropUnusable(new(Batch)).pages
+	var loader keyLoader
+	loader.loadKeys(f.state, f.checkTransactions(f.signSingle(0, ledger.Output{Recipient: 1, Amount: 1})).candidates)
 	f.requireOutcomes(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindReplaceKey, Keys: [][32]byte{derivePublicKey(0), derivePublicKey(9)}}), ledger.OutcomeConfirmed)
-	if pages[0][0].Bytes() != derivePublicKey(0) {
-		t.Fatal("Commit modified a key page in place")
+	if loader.keys[0].Bytes() != derivePublicKey(0) {
+		t.Fatal("Commit modified a loaded key")
+	}
+}
+
+func TestAccountsOnBothSidesOfTheExpandedKeysPayWithTheirCurrentKey(t *testing.T) {
+	f, row := newFixture(t, 1, 0), ledger.Output{Recipient: 1, Amount: 1}
+	f.allocation = make(ledger.Allocation, maxExpandedKeys-1)
+	f.genesis = &chain.Genesis{Format: f.genesis.Format, Roles: f.genesis.Roles, AccountRoot: f.allocation.ComputeRoot()}
+	var err error
+	f.state, err = NewState(f.genesis, f.allocation)
+	requireNoError(t, err)
+	f.commitBlock(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindEnrol, Keys: [][32]byte{derivePublicKey(maxExpandedKeys - 1), derivePublicKey(maxExpandedKeys)}}))
+	for _, account := range []uint32{maxExpandedKeys - 1, maxExpandedKeys} {
+		f.requireOutcomes(f.signSingle(account, row), ledger.OutcomeInsufficientFunds)
+		keys := [][32]byte{derivePublicKey(int(account)), derivePublicKey(int(account) + 9)}
+		f.requireOutcomes(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindReplaceKey, Account: account, Keys: keys}), ledger.OutcomeConfirmed)
+		cancel := ledger.UnsignedTransaction{Kind: ledger.KindCancel, Account: account, Sequence: 1}
+		if batch := f.checkTransactions(f.signUnsigned(cancel), f.signUnsigned(cancel, deriveKey(int(account)+9))); batch.InvalidCount != 1 {
+			t.Errorf("account %d has %d invalid signatures, expected that of its replaced key", account, batch.InvalidCount)
+		}
+		f.requireOutcomes(f.signUnsigned(cancel, deriveKey(int(account)+9)), ledger.OutcomeConfirmed)
 	}
 }
 

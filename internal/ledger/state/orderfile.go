@@ -9,21 +9,20 @@ import (
 	"slices"
 )
 
-// An account has up to 2 MB of order records, so a validator keeps them in a file. Memory holds, for each generation,
-// the latest few records, a checksum of the others, and a Bloom filter that saves 98% of single payments a read.
+// A page's region of the file holds the first maxRegionShare bytes of each of its slots, end to end. A flush rewrites
+// the region with one read and one write. Further bytes of a slot are appended to extents of its own.
 //
 // Invariant: the file affects only speed. A record is used only after its checksum has matched, and no execution or
 // snapshot completes after a failure.
 
 const (
-	maxPendingRecords = 32
-	// maxUnstoredRecords take as much memory as storedRecords and maxPendingRecords, so an earlier write would save none.
-	maxUnstoredRecords = 2 * maxPendingRecords
-	// firstExtentSize holds a generation of single payments. Each further extent is twice the size of the one before.
-	firstExtentSize = 400 * recordSize
-	// filterWordCount gives 9 bits to each of ledger.RememberedCount orders, and makes storedRecords 256 bytes.
-	filterWordCount = 28
-	filterHashCount = 5
+	// maxRegionShare holds a generation of single payments. Each extent is twice the size of the one before.
+	maxRegionShare = 4096
+	regionSize     = pageSlotCount * maxRegionShare
+	// meanPendingSize trades memory for disk traffic: a flush of a full region moves 320 kB each way for twice these bytes.
+	meanPendingSize = 4 << 10
+	// maxPendingSize bounds the bytes that a read scans.
+	maxPendingSize = 4 * meanPendingSize
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
@@ -45,51 +44,84 @@ type Storage interface {
 	ReportFailure(err error)
 }
 
-// recordFilter is a Bloom filter of the keys of listFilterKeys.
-type recordFilter [filterWordCount]uint64
-
-func listFilterBits(key uint64) (bits [filterHashCount]uint64) {
-	const goldenRatio = 0x9e3779b97f4a7c15
-	hash := key
-	for index := range bits {
-		hash *= goldenRatio
-		bits[index] = hash >> 32 * (64 * filterWordCount) >> 32
+// orderFile is the file of an orderTable. A slot keeps the extents that it has ever needed.
+type orderFile struct {
+	storage Storage
+	file    ScratchFile // nil until the first write
+	size    int64
+	extents map[slotID][]int64 // offsets
+	// rebuildTable returns an equal table with another file.
+	rebuildTable func(cause error) (*orderTable, error)
+	err          error
+	// nextFlushIndex is the page at which the next flush starts.
+	nextFlushIndex int
+	// loaded caches the last read of each generation index, since an account's transactions execute together.
+	loaded [2]struct {
+		account uint32
+		isValid bool
+		records recordList
 	}
-	return bits
+	image  pageImage
+	buffer recordList
 }
 
-func (f *recordFilter) addKeys(keys iter.Seq[uint64]) {
-	for key := range keys {
-		for _, bit := range listFilterBits(key) {
-			f[bit/64] |= 1 << (bit % 64)
-		}
+type slotID struct{ pageIndex, slot int }
+
+// pageImage holds a page's records, except for those in extents.
+type pageImage struct {
+	region, pending []byte
+	// The parts of slot i are from offset i to offset i + 1.
+	regionOffsets, pendingOffsets [pageSlotCount + 1]int
+}
+
+// getParts returns the records of a slot that are in the region and pending, and the size of all that are not pending.
+func (i *pageImage) getParts(page *orderPage, slot int) (inRegion, pending recordList, storedSize int) {
+	pending = i.pending[i.pendingOffsets[slot]:i.pendingOffsets[slot+1]]
+	storedSize = int(page.getSlot(slot).size) - len(pending)
+	return i.region[i.regionOffsets[slot]:][:min(storedSize, maxRegionShare)], pending, storedSize
+}
+
+// loadImage sets f.image to the unverified records of page.
+func (f *orderFile) loadImage(page *orderPage) error {
+	image := &f.image
+	var cursors [pageSlotCount]int
+	for slot, records := range page.pending.listRuns() {
+		cursors[slot] += len(records)
 	}
-}
-
-func (f *recordFilter) mayContain(key uint64) bool {
-	for _, bit := range listFilterBits(key) {
-		if f[bit/64]>>(bit%64)&1 == 0 {
-			return false
-		}
+	for slot, size := range cursors {
+		image.regionOffsets[slot+1] = image.regionOffsets[slot] + int(page.regionSizes[slot])
+		image.pendingOffsets[slot+1], cursors[slot] = image.pendingOffsets[slot]+size, image.pendingOffsets[slot]
 	}
-	return true
+	image.pending = resetBuffer(image.pending, len(page.pending))[:len(page.pending)]
+	for slot, records := range page.pending.listRuns() {
+		cursors[slot] += copy(image.pending[cursors[slot]:], records)
+	}
+	size := image.regionOffsets[pageSlotCount]
+	image.region = resetBuffer(image.region, size)[:size]
+	return f.readBytes(image.region, page.regionEnd-regionSize)
 }
 
-// storedRecords describes the records of one generation that are in the file.
-type storedRecords struct {
-	extents  []int64 // offsets
-	size     int32   // in bytes
-	checksum uint32
-	filter   recordFilter
+func (f *orderFile) readBytes(data []byte, offset int64) error {
+	if len(data) == 0 {
+		return nil
+	}
+	if count, err := f.file.ReadAt(data, offset); count < len(data) {
+		return fmt.Errorf("read %d bytes at offset %d: %w", len(data), offset, err)
+	}
+	return nil
 }
 
-// splitByExtent yields the file offset of each part of data, whose first byte is at position of the records.
-func (s *storedRecords) splitByExtent(position int, data []byte) iter.Seq2[int64, []byte] {
+// splitByExtent yields the file offset of each part of data, whose first byte is at position of the slot's extents. It
+// allocates the extents that are missing.
+func (f *orderFile) splitByExtent(id slotID, position int, data []byte) iter.Seq2[int64, []byte] {
 	return func(yield func(int64, []byte) bool) {
 		for index := 0; len(data) > 0; index++ {
-			extentSize := firstExtentSize << index
+			extentSize := 2 * maxRegionShare << index
+			if index == len(f.extents[id]) {
+				f.extents[id], f.size = append(f.extents[id], f.size), f.size+int64(extentSize)
+			}
 			if size := min(len(data), extentSize-position); size > 0 {
-				if !yield(s.extents[index]+int64(position), data[:size]) {
+				if !yield(f.extents[id][index]+int64(position), data[:size]) {
 					return
 				}
 				data = data[size:]
@@ -99,116 +131,155 @@ func (s *storedRecords) splitByExtent(position int, data []byte) iter.Seq2[int64
 	}
 }
 
-// orderFile is the file of an orderTable. An account keeps the extents that it has ever needed.
-type orderFile struct {
-	storage Storage
-	file    ScratchFile // nil until the first write
-	size    int64
-	// rebuildTable returns an equal table with another file.
-	rebuildTable func(cause error) (*orderTable, error)
-	err          error
-	// loaded caches the last read of each generation index, since an account's transactions execute together.
-	loaded [2]struct {
-		source  *storedRecords
-		records recordList
-	}
-}
-
-// storePending moves a generation's pending records to the file. They stay in memory if that fails.
-func (t *orderTable) storePending(account uint32, generationIndex int) {
-	if t.storage == nil || t.err != nil {
-		return
-	}
-	generation := &t.editLog(account).generations[generationIndex]
-	if generation.stored == nil {
-		generation.stored = &storedRecords{extents: []int64{t.allocateFirstExtent(account, generationIndex)}}
-	}
-	if err := t.writeRecords(generation.stored, generation.pending); err != nil {
-		t.recordFailure(fmt.Errorf("ledger: write the order records of account %d: %w", account, err))
-		return
-	}
-	generation.stored.filter.addKeys(t.listFilterKeys(generation.pending))
-	generation.pending = nil
-}
-
-// allocateFirstExtent keeps a page's accounts in order, so that a snapshot reads the file almost sequentially.
-func (t *orderTable) allocateFirstExtent(account uint32, generationIndex int) int64 {
-	const accountSize = 2 * firstExtentSize
-	page := t.pages[account/orderPageSize]
-	if page.extentsEnd == 0 {
-		t.size += orderPageSize * accountSize
-		page.extentsEnd = t.size
-	}
-	offset := page.extentsEnd - int64(orderPageSize-account%orderPageSize)*accountSize
-	if other := t.getLog(account).generations[1-generationIndex]; other.stored != nil {
-		offset += firstExtentSize
-	}
-	return offset
-}
-
-func (f *orderFile) writeRecords(stored *storedRecords, records recordList) (err error) {
-	if f.file == nil {
-		if f.file, err = f.storage.CreateFile(); err != nil {
-			return err
+// completeStored extends records, the part of a slot in the region, to storedSize bytes, and verifies them.
+func (t *orderTable) completeStored(id slotID, records recordList, storedSize int) (recordList, error) {
+	if start := len(records); start < storedSize {
+		records = slices.Grow(records, storedSize-start)[:storedSize]
+		for offset, part := range t.splitByExtent(id, 0, records[start:]) {
+			if err := t.readBytes(part, offset); err != nil {
+				return nil, err
+			}
 		}
 	}
-	for firstExtentSize<<len(stored.extents)-firstExtentSize < int(stored.size)+len(records) {
-		stored.extents, f.size = append(stored.extents, f.size), f.size+firstExtentSize<<len(stored.extents)
-	}
-	for offset, part := range stored.splitByExtent(int(stored.size), records) {
-		if _, err := f.file.WriteAt(part, offset); err != nil {
-			return err
-		}
-	}
-	stored.size, stored.checksum = stored.size+int32(len(records)), crc32.Update(stored.checksum, checksumTable, records)
-	return nil
-}
-
-func (f *orderFile) readRecords(stored *storedRecords, buffer recordList) (recordList, error) {
-	records := slices.Grow(buffer[:0], int(stored.size)+maxPendingRecords*recordSize)[:stored.size]
-	for offset, part := range stored.splitByExtent(0, records) {
-		if count, err := f.file.ReadAt(part, offset); count < len(part) {
-			return nil, fmt.Errorf("read %d bytes at offset %d: %w", len(part), offset, err)
-		}
-	}
-	if crc32.Checksum(records, checksumTable) != stored.checksum {
-		return nil, fmt.Errorf("checksum mismatch at offset %d", stored.extents[0])
+	if crc32.Checksum(records, checksumTable) != t.pages[id.pageIndex].getSlot(id.slot).checksum {
+		return nil, fmt.Errorf("checksum mismatch in slot %d of page %d", id.slot, id.pageIndex)
 	}
 	return records, nil
 }
 
-// readGeneration returns all records of a generation, which are valid until the next call. It replaces the table if
-// the file is damaged, and sets t.err if that fails.
+// readGeneration returns all records of a generation, which are valid until the next call with that index. It returns
+// none if it has set t.err.
 func (t *orderTable) readGeneration(account uint32, generationIndex int) recordList {
-	records, err := t.loadGeneration(account, generationIndex)
-	if err == nil || t.err != nil {
-		return records
+	if t.getGeneration(account, generationIndex).size == 0 {
+		return nil
+	}
+	loaded := &t.loaded[generationIndex]
+	if !loaded.isValid || loaded.account != account {
+		var records recordList
+		isValid := t.runRead(func() (err error) {
+			records, err = t.loadGeneration(account, generationIndex, loaded.records[:0])
+			return err
+		})
+		loaded.account, loaded.isValid, loaded.records = account, isValid, records
+	}
+	return loaded.records
+}
+
+func (t *orderTable) loadGeneration(account uint32, generationIndex int, buffer recordList) (recordList, error) {
+	page := t.getPage(account)
+	id, offset := slotID{int(account / orderPageSize), page.findSlot(account, generationIndex)}, page.regionEnd-regionSize
+	t.buffer = t.buffer[:0]
+	for slot, records := range page.pending.listRuns() {
+		if slot == id.slot {
+			t.buffer = append(t.buffer, records...)
+		}
+	}
+	for _, size := range page.regionSizes[:id.slot] {
+		offset += int64(size)
+	}
+	storedSize := int(page.getSlot(id.slot).size) - len(t.buffer)
+	records := slices.Grow(buffer, storedSize+len(t.buffer))[:min(storedSize, maxRegionShare)]
+	if err := t.readBytes(records, offset); err != nil {
+		return nil, err
+	}
+	records, err := t.completeStored(id, records, storedSize)
+	if err != nil {
+		return nil, err
+	}
+	return append(records, t.buffer...), nil
+}
+
+// runRead reports whether read has succeeded. After a failure it replaces the table and calls read again, and sets
+// t.err if that fails too.
+func (t *orderTable) runRead(read func() error) bool {
+	if t.err != nil {
+		return false
+	}
+	err := read()
+	if err == nil {
+		return true
 	}
 	rebuilt, rebuildError := t.rebuildTable(err)
 	if rebuildError == nil {
 		_ = t.closeFile() // Its contents are no longer needed.
 		rebuilt.storage, rebuilt.rebuildTable = t.storage, t.rebuildTable
 		*t = *rebuilt
-		records, rebuildError = t.loadGeneration(account, generationIndex)
+		rebuildError = read()
 	}
 	if rebuildError != nil {
-		t.recordFailure(fmt.Errorf("ledger: read the order records of account %d: %w", account, errors.Join(err, rebuildError)))
+		t.recordFailure(fmt.Errorf("ledger: read the order records: %w", errors.Join(err, rebuildError)))
 	}
-	return records
+	return rebuildError == nil
 }
 
-func (t *orderTable) loadGeneration(account uint32, generationIndex int) (_ recordList, err error) {
-	generation, loaded := &t.getLog(account).generations[generationIndex], &t.loaded[generationIndex]
-	if generation.stored == nil {
-		return generation.pending, nil
-	}
-	if loaded.source != generation.stored || len(loaded.records) != int(generation.stored.size) {
-		loaded.source = generation.stored
-		if loaded.records, err = t.readRecords(generation.stored, loaded.records); err != nil {
-			return nil, err
+// FlushOrders moves recent order records from memory to the file. Commit does that first if it is still due, so a call
+// between two blocks shortens the next Commit. Only the writer calls it.
+func (s *State) FlushOrders() {
+	// Pages take turns, or under an even load they would all fill and be flushed in the same few blocks.
+	t := &s.orders
+	start := t.nextFlushIndex
+	for step := range t.pages {
+		index := (start + step) % len(t.pages)
+		size := len(t.pages[index].pending)
+		isTurn := size > meanPendingSize && t.pendingSize > t.usedPageCount*meanPendingSize
+		if (isTurn || size > maxPendingSize) && t.runRead(func() error { return t.loadImage(&t.pages[index]) }) {
+			t.storeImage(index)
+		}
+		if isTurn {
+			t.nextFlushIndex = index + 1
 		}
 	}
-	return append(loaded.records, generation.pending...), nil
+	if cap(t.image.pending) > regionSize {
+		t.image.pending = nil // Only a block of long lists needs so much.
+	}
+}
+
+// storeImage moves the pending records of a page, which t.image holds, to the file. It sets t.err if that fails.
+func (t *orderTable) storeImage(pageIndex int) {
+	if err := t.writeImage(pageIndex); err != nil {
+		t.recordFailure(fmt.Errorf("ledger: write the order records of the accounts from %d on: %w", pageIndex*orderPageSize, err))
+		return
+	}
+	t.replacePending(&t.pages[pageIndex], nil)
+}
+
+// writeImage copies the stored records unverified. Their checksums still expose any damage.
+func (t *orderTable) writeImage(pageIndex int) error {
+	page := &t.pages[pageIndex]
+	if page.regionEnd == 0 {
+		if err := t.openFile(); err != nil {
+			return err
+		}
+		t.size += regionSize
+		page.regionEnd = t.size
+	}
+	t.buffer = t.buffer[:0]
+	for slot := range pageSlotCount {
+		inRegion, pending, storedSize := t.image.getParts(page, slot)
+		fittingSize := min(len(pending), maxRegionShare-len(inRegion))
+		t.buffer = append(append(t.buffer, inRegion...), pending[:fittingSize]...)
+		for offset, part := range t.splitByExtent(slotID{pageIndex, slot}, storedSize-len(inRegion), pending[fittingSize:]) {
+			if _, err := t.file.WriteAt(part, offset); err != nil {
+				return err
+			}
+		}
+		generation := page.getSlot(slot)
+		generation.checksum, page.regionSizes[slot] = crc32.Update(generation.checksum, checksumTable, pending), uint16(len(inRegion)+fittingSize)
+	}
+	_, err := t.file.WriteAt(t.buffer, page.regionEnd-regionSize)
+	return err
+}
+
+func (f *orderFile) openFile() (err error) {
+	if f.extents == nil {
+		f.extents = map[slotID][]int64{}
+	}
+	if f.file == nil && f.storage == nil {
+		f.file = memoryFile{}
+	} else if f.file == nil {
+		f.file, err = f.storage.CreateFile()
+	}
+	return err
 }
 
 func (f *orderFile) recordFailure(err error) {
@@ -223,7 +294,7 @@ func (f *orderFile) closeFile() error {
 	return f.file.Close()
 }
 
-// SetStorage makes the state keep further order records in a file of storage. Call it at most once.
+// SetStorage makes the state keep its order records in a file of storage. Call it at most once, before the first Commit.
 func (s *State) SetStorage(storage Storage) {
 	s.orders.storage = storage
 	s.orders.rebuildTable = func(cause error) (*orderTable, error) {

@@ -2,13 +2,14 @@ package state
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"io"
 	"math/rand/v2"
-	"reflect"
 	"runtime"
 	"slices"
 	"testing"
+	"unsafe"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
@@ -103,7 +104,8 @@ func TestFailedOrderFileGivesNoResult(t *testing.T) {
 		"damaged": func(state *State, _ *vfs.Memory) { overwriteOrderFile(t, state) },
 		"unwritable": func(state *State, fs *vfs.Memory) {
 			fs.HaltAfter(0)
-			state.orders.appendRecords(5, newerGeneration, make(recordList, firstExtentSize))
+			state.orders.appendRecords(5, newerGeneration, make(recordList, 2*maxPendingSize))
+			state.FlushOrders()
 		},
 	} {
 		f, random, fs := newFixture(t, 70, 1_000_000), rand.New(rand.NewPCG(5, 6)), vfs.NewMemory()
@@ -129,7 +131,7 @@ func measureLiveHeap() int64 {
 }
 
 func TestMemoryDoesNotGrowWithOrderRecords(t *testing.T) {
-	const accountCount, fullCount, maxBytesPerAccount = 2048, 64, 1600
+	const accountCount, fullCount, maxBytesPerAccount = 2048, 64, 1000
 	fs, err := vfs.NewOS(t.TempDir())
 	requireNoError(t, err)
 	f, random := newFixture(t, accountCount, 1), rand.NewChaCha8([32]byte{})
@@ -162,30 +164,57 @@ func TestMemoryDoesNotGrowWithOrderRecords(t *testing.T) {
 	}
 	falsePositiveCount := 0
 	for account := uint32(fullCount); account < accountCount; account++ {
-		if loaded.orders.getLog(account).generations[olderGeneration].stored.filter.mayContain(random.Uint64() >> 8) {
+		if loaded.orders.mayHaveRecord(account, olderGeneration, random.Uint64()>>8) {
 			falsePositiveCount++
 		}
 	}
-	if falsePositiveCount > accountCount/50 {
-		t.Errorf("%d of %d new payments read a full generation, expected at most 2%%", falsePositiveCount, accountCount)
+	if falsePositiveCount > accountCount/33 {
+		t.Errorf("%d of %d new payments read a full generation, expected at most 3%%", falsePositiveCount, accountCount)
 	}
 	requireNoError(t, errors.Join(file.Close(), loaded.Close(), f.state.Close()))
 }
 
-// Each first write of an account adds a page and an extent to a sparse file.
-func TestRecordsAreWrittenOnlyOnceThatSavesMemory(t *testing.T) {
+// Under an even load all pages reach any one size in the same block.
+func TestFlushesAreSpreadOverBlocksAndBoundThePendingRecords(t *testing.T) {
+	const pageCount, entrySize = 32, 16
 	f := newFixture(t, 2, 1)
 	f.state.SetStorage(&testStorage{fs: vfs.NewMemory()})
-	storedSize := int(reflect.TypeFor[storedRecords]().Size())
-	for size := recordSize; size <= firstExtentSize; size += recordSize {
-		f.state.orders.appendRecords(1, newerGeneration, make(recordList, recordSize))
-		generation, limit := f.state.orders.getLog(1).generations[newerGeneration], storedSize+maxPendingRecords*recordSize
-		memorySize := len(generation.pending)
-		if generation.stored != nil {
-			memorySize += storedSize
+	table := &f.state.orders
+	for block := range 400 {
+		for page := range uint32(pageCount) {
+			table.appendRecords(page*orderPageSize+uint32(block%orderPageSize), newerGeneration, make(recordList, 4*entrySize))
 		}
-		if isStored := generation.stored != nil; isStored != (size >= limit) || memorySize >= limit {
-			t.Fatalf("%d bytes of records take %d of memory, and isStored is %v; expected a write from %d on", size, memorySize, isStored, limit)
+		f.state.FlushOrders()
+		flushedCount := 0
+		for _, page := range table.pages {
+			if len(page.pending) == 0 {
+				flushedCount++
+			}
 		}
+		if flushedCount > 1 || table.pendingSize > pageCount*meanPendingSize || block < 50 && table.file != nil {
+			t.Fatalf("block %d flushed %d pages and left %d bytes pending", block, flushedCount, table.pendingSize)
+		}
+	}
+	if size := unsafe.Sizeof(pageLogs{}); size != 76*orderPageSize {
+		t.Errorf("pageLogs has %d bytes, expected the size class of %d", size, 76*orderPageSize)
+	}
+}
+
+func TestFilterSpreadsConsecutiveOrderIDs(t *testing.T) {
+	const probeCount = 20_000
+	hashNumber := func(number uint64) uint64 {
+		return hashFilterKey(getFilterKey(ledger.OrderID(binary.LittleEndian.AppendUint64(nil, number))))
+	}
+	var filter recordFilter
+	falsePositiveCount := 0
+	for number := range uint64(ledger.RememberedCount + probeCount) {
+		if number < ledger.RememberedCount {
+			filter.addHash(hashNumber(number))
+		} else if filter.mayContain(hashNumber(number)) {
+			falsePositiveCount++
+		}
+	}
+	if falsePositiveCount > probeCount/25 {
+		t.Errorf("%d of %d new IDs pass the filter, expected at most 4%%", falsePositiveCount, probeCount)
 	}
 }

@@ -3,19 +3,15 @@ package state
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"io"
-	"iter"
 
-	"github.com/bilvana/mixledger/internal/base/wire"
+	"github.com/bilvana/mixledger/internal/base/prefetch"
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/ledger/codec"
+	"github.com/bilvana/mixledger/internal/ledger"
 )
 
 // The order records of all accounts are under one leaf of the account tree, so they add no byte to an answer:
 //
-//	record ──chain──> orderLog.digest ──64 accounts──> orderPage.digest ──> leaf
-
-const orderPageSize = 64
+//	record ──chain──> log digest ──64 accounts──> page digest ──> leaf
 
 // recordList is a concatenation of entries or, before format 5, of big-endian records, as in snapshots and in the order file.
 type recordList []byte
@@ -43,53 +39,6 @@ func (l recordList) findListEnd() uint64 {
 	return 0
 }
 
-// orderGeneration holds the records of stored, which is nil until some are in the order file, followed by pending.
-type orderGeneration struct {
-	stored  *storedRecords
-	pending recordList
-	listEnd uint64 // findListEnd of all of them, before format 5
-}
-
-// mayHaveStored reports false only if no stored record has filterKey.
-func (g *orderGeneration) mayHaveStored(filterKey uint64) bool {
-	return g.stored != nil && g.stored.filter.mayContain(filterKey)
-}
-
-// The indexes of orderLog.generations.
-const olderGeneration, newerGeneration = 0, 1
-
-// orderLog holds an account's records.
-type orderLog struct {
-	generations [2]orderGeneration
-	digest      chain.Hash
-	horizon     orderHorizon // that of the last such entry
-}
-
-// getSize returns the bytes of both generations, wherever they are kept.
-func (l *orderLog) getSize() (size int) {
-	for _, generation := range l.generations {
-		if size += len(generation.pending); generation.stored != nil {
-			size += int(generation.stored.size)
-		}
-	}
-	return size
-}
-
-type orderPage struct {
-	logs   [orderPageSize]orderLog
-	digest chain.Hash
-	// extentsEnd is the end of the page's first extents in the order file, or 0 if it has none.
-	extentsEnd int64
-}
-
-// orderTable holds the records of all accounts. Only the writer uses it.
-type orderTable struct {
-	pages []*orderPage // nil for each orderPageSize accounts without a record
-	// hasEntries is set from format 5 on.
-	hasEntries bool
-	orderFile
-}
-
 // orderEdit is a block's effect on an account's log. It holds none of the parent state's records. The log is the
 // parent's generations from index rotationCount on, followed by orderChange.added from firstAdded on.
 type orderEdit struct {
@@ -106,34 +55,26 @@ type orderChange struct {
 	edits       pagedList[orderEdit] // by account
 	added       recordList
 	pageDigests []chain.Hash // of all pages
+	// hashedEditCount counts the edits that pageDigests covers.
+	hashedEditCount int
+	// chains holds the entries that their edits' digests lack, of which unhashedCount are the last edit's.
+	chains        chainExtender
+	unhashedCount uint32
 	// dropsParent marks the first block after format 4, whose records answer for no later order.
 	dropsParent bool
 }
 
-func (t *orderTable) getLog(account uint32) *orderLog {
-	if page := int(account / orderPageSize); page < len(t.pages) && t.pages[page] != nil {
-		return &t.pages[page].logs[account%orderPageSize]
-	}
-	return &emptyOrderLog
-}
-
-var emptyOrderLog orderLog
-
-func (t *orderTable) editLog(account uint32) *orderLog {
-	page := int(account / orderPageSize)
-	t.pages = append(t.pages, make([]*orderPage, max(page+1-len(t.pages), 0))...)
-	if t.pages[page] == nil {
-		t.pages[page] = new(orderPage)
-	}
-	return &t.pages[page].logs[account%orderPageSize]
+// reuseBuffers makes c, which is new, use the memory of spare.
+func (c *orderChange) reuseBuffers(spare *orderChange) {
+	*c = orderChange{edits: spare.edits, added: spare.added[:0], pageDigests: spare.pageDigests[:0], chains: spare.chains}
+	c.edits.length = 0
 }
 
 func (t *orderTable) findRecord(account uint32, generationIndex int, query recordQuery) (orderRecord, bool) {
-	generation := &t.getLog(account).generations[generationIndex]
-	if generation.mayHaveStored(query.pattern.getFilterKey()) {
-		return t.readGeneration(account, generationIndex).findRecord(query)
+	if !t.mayHaveRecord(account, generationIndex, query.pattern.getFilterKey()) {
+		return 0, false
 	}
-	return generation.pending.findRecord(query)
+	return t.readGeneration(account, generationIndex).findRecord(query)
 }
 
 // hashGeneration returns the start of a log's chain. Its input never has the 40 bytes of extendDigest's.
@@ -155,29 +96,46 @@ func extendDigest(digest chain.Hash, records recordList) chain.Hash {
 	return digest
 }
 
-// finish returns the leaf of parent after the change, which is zero if no account has a record.
-func (c *orderChange) finish(parent *orderTable) chain.Hash {
-	c.pageDigests = parent.appendPageDigests(c.pageDigests[:0])
-	for index := 0; index < c.edits.length; {
-		page := c.edits.getElement(index).account / orderPageSize
-		digests := parent.listLogDigests(page)
-		for ; index < c.edits.length && c.edits.getElement(index).account/orderPageSize == page; index++ {
+// entryHashTag starts the input of each step of a log's chain in format 5. hashGeneration's input never starts with it.
+const entryHashTag = 2
+
+// hashEntries brings the digests of all edits up to date.
+func (c *orderChange) hashEntries() {
+	c.chains.computeAccumulators(entryHashTag)
+	c.unhashedCount = 0
+}
+
+// hashPages updates pageDigests for the pages below that of endAccount, which get no further edit.
+func (c *orderChange) hashPages(parent *orderTable, endAccount uint32) {
+	if c.hashEntries(); c.hashedEditCount == 0 {
+		c.pageDigests = parent.appendPageDigests(c.pageDigests[:0])
+	}
+	getPageIndex := func(editIndex int) uint32 { return c.edits.getElement(editIndex).account / orderPageSize }
+	for index := c.hashedEditCount; index < c.edits.length && getPageIndex(index) < endAccount/orderPageSize; c.hashedEditCount = index {
+		page := getPageIndex(index)
+		digests := parent.getPage(page * orderPageSize).digests
+		for ; index < c.edits.length && getPageIndex(index) == page; index++ {
 			edit := c.edits.getElement(index)
-			copy(digests[edit.account%orderPageSize*sha256.Size:], edit.digest[:])
+			*digests.getDigest(edit.account) = edit.digest
+		}
+		if index < c.edits.length {
+			prefetch.RequestValue(&parent.getPage(c.edits.getElement(index).account).digests)
 		}
 		c.pageDigests = append(c.pageDigests, make([]chain.Hash, max(int(page)+1-len(c.pageDigests), 0))...)
 		c.pageDigests[page] = digests.computeDigest()
 	}
+}
+
+// finish returns the leaf of parent after the change, which is zero if no account has a record.
+func (c *orderChange) finish(parent *orderTable) chain.Hash {
+	c.hashPages(parent, ledger.MaxAccounts)
 	return computeOrdersLeaf(c.pageDigests)
 }
 
 type logDigests [orderPageSize * sha256.Size]byte
 
-func (t *orderTable) listLogDigests(page uint32) (digests logDigests) {
-	for offset := range uint32(orderPageSize) {
-		copy(digests[offset*sha256.Size:], t.getLog(page*orderPageSize + offset).digest[:])
-	}
-	return digests
+func (d *logDigests) getDigest(account uint32) *chain.Hash {
+	return (*chain.Hash)(d[account%orderPageSize*sha256.Size:])
 }
 
 func (d *logDigests) computeDigest() chain.Hash {
@@ -188,146 +146,25 @@ func (d *logDigests) computeDigest() chain.Hash {
 }
 
 func (t *orderTable) appendPageDigests(digests []chain.Hash) []chain.Hash {
-	for _, page := range t.pages {
-		digests = append(digests, chain.Hash{})
-		if page != nil {
-			digests[len(digests)-1] = page.digest
-		}
-	}
-	return digests
+	return append(digests, t.pageDigests...)
 }
 
 // computeOrdersLeaf hashes a multiple of 36 bytes, which is never the size of a ledger.RecentEntry.
 func computeOrdersLeaf(pageDigests []chain.Hash) chain.Hash {
-	var buffer []byte
+	hash, buffer := sha256.New(), make([]byte, 0, 64*36)
 	for page, digest := range pageDigests {
-		if digest != (chain.Hash{}) {
-			buffer = append(binary.BigEndian.AppendUint32(buffer, uint32(page)), digest[:]...)
+		if digest == (chain.Hash{}) {
+			continue
 		}
+		if len(buffer) == cap(buffer) {
+			hash.Write(buffer)
+			buffer = buffer[:0]
+		}
+		buffer = append(binary.BigEndian.AppendUint32(buffer, uint32(page)), digest[:]...)
 	}
-	if buffer == nil {
+	if len(buffer) == 0 {
 		return chain.Hash{}
 	}
-	return sha256.Sum256(buffer)
-}
-
-func (t *orderTable) commit(change *orderChange) {
-	if change.dropsParent {
-		// The file's contents are arbitrary to a table that has no extents in it.
-		t.pages, t.hasEntries, t.size = nil, true, 0
-	}
-	end := len(change.added)
-	for index := change.edits.length - 1; index >= 0; index-- {
-		edit := change.edits.getElement(index)
-		log := t.editLog(edit.account)
-		log.digest, log.horizon = edit.digest, edit.horizon
-		if edit.rotationCount > 1 {
-			t.rotateLog(edit.account)
-		}
-		if edit.rotationCount > 0 {
-			t.appendRecords(edit.account, newerGeneration, change.added[edit.firstAdded:edit.firstNewer])
-			t.rotateLog(edit.account)
-		}
-		t.appendRecords(edit.account, newerGeneration, change.added[edit.firstNewer:end])
-		t.pages[edit.account/orderPageSize].digest, end = change.pageDigests[edit.account/orderPageSize], edit.firstAdded
-	}
-}
-
-func (t *orderTable) appendRecords(account uint32, generationIndex int, records recordList) {
-	generation := &t.editLog(account).generations[generationIndex]
-	generation.pending = append(generation.pending, records...)
-	if !t.hasEntries {
-		generation.listEnd = max(generation.listEnd, records.findListEnd())
-	}
-	if count := len(generation.pending) / recordSize; count >= maxUnstoredRecords || generation.stored != nil && count >= maxPendingRecords {
-		t.storePending(account, generationIndex)
-	}
-}
-
-// rotateLog drops the older generation, and leaves its extents to the new one.
-func (t *orderTable) rotateLog(account uint32) {
-	generations := &t.editLog(account).generations
-	if generations[newerGeneration].stored != nil {
-		t.storePending(account, newerGeneration)
-	}
-	dropped := generations[olderGeneration].stored
-	if dropped != nil {
-		dropped = &storedRecords{extents: dropped.extents}
-	}
-	*generations = [...]orderGeneration{generations[newerGeneration], {stored: dropped}}
-}
-
-// getUnitSize returns the bytes in which a snapshot counts a generation.
-func (t *orderTable) getUnitSize() int {
-	if t.hasEntries {
-		return 1
-	}
-	return recordSize
-}
-
-// listFilterKeys yields the key of each of records in a recordFilter.
-func (t *orderTable) listFilterKeys(records recordList) iter.Seq[uint64] {
-	return func(yield func(uint64) bool) {
-		if t.hasEntries {
-			records.listEntries()(func(entry orderEntry) bool { return yield(getFilterKey(entry.getID())) })
-			return
-		}
-		for offset := 0; offset < len(records) && yield(records.getRecord(offset).getFilterKey()); {
-			offset += recordSize
-		}
-	}
-}
-
-// restoreLog derives the digest and the horizon of a log. It reports whether the digest covers all of newer.
-func (t *orderTable) restoreLog(log *orderLog, older, newer recordList) bool {
-	if log.digest = hashGeneration(older); !t.hasEntries {
-		log.digest = extendDigest(log.digest, newer)
-		return true
-	}
-	size := 0
-	for entry := range newer.listEntries() {
-		if log.digest, size = extendByEntry(log.digest, entry), size+len(entry); entry.isHorizon() {
-			log.horizon = entry.readHorizon()
-		}
-	}
-	return size == len(newer)
-}
-
-// writeTo writes the logs of accountCount accounts.
-func (t *orderTable) writeTo(output io.Writer, accountCount int) error {
-	var buffer []byte
-	for account := range uint32(accountCount) {
-		buffer = buffer[:0]
-		for generationIndex := range emptyOrderLog.generations {
-			records := t.readGeneration(account, generationIndex)
-			buffer = append(binary.AppendUvarint(buffer, uint64(len(records)/t.getUnitSize())), records...)
-		}
-		if _, err := output.Write(buffer); err != nil {
-			return err
-		}
-	}
-	return t.err
-}
-
-// readFrom inverts writeTo.
-func (t *orderTable) readFrom(reader *wire.Reader, accountCount int) {
-	readRecords := func() recordList {
-		unitSize := t.getUnitSize()
-		return reader.Bytes(unitSize * codec.ReadCount(reader, maxGenerationSize/unitSize, unitSize))
-	}
-	for account := uint32(0); int(account) < accountCount && t.err == nil; account++ {
-		if older, newer := readRecords(), readRecords(); len(older)+len(newer) > 0 {
-			if !t.restoreLog(t.editLog(account), older, newer) {
-				reader.Fail("the order entries of account %d are malformed", account)
-			}
-			t.appendRecords(account, olderGeneration, older)
-			t.appendRecords(account, newerGeneration, newer)
-		}
-	}
-	for index, page := range t.pages {
-		if page != nil {
-			digests := t.listLogDigests(uint32(index))
-			page.digest = digests.computeDigest()
-		}
-	}
+	hash.Write(buffer)
+	return chain.Hash(hash.Sum(nil))
 }

@@ -39,11 +39,11 @@ func (e *executor) loadMatches(edit *orderEdit) {
 	matches, parts := &e.matches, e.contents.Orders
 	matches.setRows(&e.contents, e.peekAccount(edit.account).Sent.Count)
 	for index := edit.rotationCount; index <= newerGeneration; index++ {
-		generation := &e.parentOrders.getLog(edit.account).generations[index]
-		if slices.ContainsFunc(parts, func(part ledger.OrderPart) bool { return generation.mayHaveStored(getFilterKey(part.ID)) }) {
+		mayBeRecorded := func(part ledger.OrderPart) bool {
+			return e.parentOrders.mayHaveRecord(edit.account, index, getFilterKey(part.ID))
+		}
+		if slices.ContainsFunc(parts, mayBeRecorded) {
 			matches.compareEntries(e.parentOrders.readGeneration(edit.account, index))
-		} else {
-			matches.compareEntries(generation.pending)
 		}
 	}
 	matches.compareEntries(e.orders.added[edit.firstAdded:])

@@ -3,13 +3,12 @@ package state
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha256"
 	"encoding/binary"
 	"maps"
 	"slices"
 
+	"github.com/bilvana/mixledger/internal/base/prefetch"
 	"github.com/bilvana/mixledger/internal/base/wire"
-	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
@@ -28,8 +27,9 @@ const (
 func (e *executor) editOrders() *orderEdit {
 	edits, account, end := &e.orders.edits, e.contents.Account, len(e.orders.added)
 	if edits.length == 0 || edits.getElement(edits.length-1).account != account {
-		log := e.parentOrders.getLog(account)
-		*edits.addElement() = orderEdit{account: account, firstAdded: end, firstNewer: end, digest: log.digest, horizon: log.horizon}
+		page, edit := e.parentOrders.getPage(account), edits.addElement()
+		*edit = orderEdit{account: account, firstAdded: end, firstNewer: end, digest: *page.digests.getDigest(account)}
+		edit.horizon, e.orders.unhashedCount = page.logs[account%orderPageSize].horizon, 0
 	}
 	return edits.getElement(edits.length - 1)
 }
@@ -37,13 +37,17 @@ func (e *executor) editOrders() *orderEdit {
 func (e *executor) addEntry(edit *orderEdit, id ledger.OrderID, body []byte) {
 	start := len(e.orders.added)
 	e.orders.added = wire.AppendSized(append(e.orders.added, id[:]...), body)
-	edit.digest = extendByEntry(edit.digest, orderEntry(e.orders.added[start:]))
+	chains := &e.orders.chains
+	chains.addExtension(&edit.digest, &e.orders.unhashedCount, append(chains.entries, e.orders.added[start:]...))
 }
 
-// extendByEntry hashes a first byte that hashGeneration's input never has.
-func extendByEntry(digest chain.Hash, entry orderEntry) chain.Hash {
-	var buffer [64]byte
-	return sha256.Sum256(append(append(append(buffer[:0], 2), digest[:]...), entry...))
+// prefetchOrders loads into the CPU's cache what the later ones of upcoming read of their logs.
+func (e *executor) prefetchOrders(upcoming []*candidate) {
+	if len(upcoming) > prefetch.Distance {
+		e.parentOrders.prefetchLog(upcoming[prefetch.Distance].account)
+		item := upcoming[prefetch.Distance/2]
+		e.parentOrders.prefetchFilters(item.account, getFilterKey(item.orderID))
+	}
 }
 
 // advanceHorizon precedes each transaction of account. Order IDs depend on the account's key, so the log of an
@@ -80,6 +84,7 @@ func (e *executor) readGenerations(edit *orderEdit) (older, newer recordList) {
 
 // rotateGenerations drops the older generation. The newer one, followed by kept, takes its index.
 func (e *executor) rotateGenerations(edit *orderEdit, kept recordList) {
+	e.orders.hashEntries()
 	e.orders.added = append(slices.Delete(e.orders.added, edit.firstAdded, edit.firstNewer), kept...)
 	older := e.orders.added[edit.firstAdded:]
 	if edit.rotationCount == 0 {

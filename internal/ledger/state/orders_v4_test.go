@@ -116,7 +116,8 @@ func TestOrderRecordsSurviveSectionsSnapshotsAndAbandonedExecutions(t *testing.T
 			t.Fatalf("the states differ at height %d", height)
 		}
 	}
-	f.state.orders.getLog(20).generations[newerGeneration].pending[0] ^= 1
+	pending := f.state.orders.getPage(20).pending
+	pending[len(pending)-recordSize] ^= 1
 	if forged, err := DecodeSnapshot(f.genesis, f.state.EncodeSnapshot()); err == nil && forged.GetSummary() == f.state.GetSummary() {
 		t.Error("a snapshot with a changed order record has the certified roots")
 	}

@@ -2,10 +2,8 @@ package state
 
 import (
 	"fmt"
-	"slices"
 	"sync"
 
-	"github.com/bilvana/mixledger/internal/base/parallel"
 	"github.com/bilvana/mixledger/internal/base/prefetch"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/crypto/curve"
@@ -13,11 +11,6 @@ import (
 	"github.com/bilvana/mixledger/internal/ledger/merkle"
 	"github.com/bilvana/mixledger/internal/ledger/system"
 )
-
-// keyPageSize is the unit in which expanded keys are allocated and copied on write.
-const keyPageSize = 64
-
-type keyPage [keyPageSize]curve.VerifyKey
 
 // Summary describes the state after the block at Height.
 type Summary struct {
@@ -49,8 +42,8 @@ type State struct {
 	treeV1   merkle.Tree          // in place of tree while summary.Format is 1
 	recent   []ledger.RecentEntry // by account and index
 	sentLogs []*sentLog           // of the latest blocks, oldest first
-	// A key in keyPages is never overwritten, so Check uses it after unlocking.
-	keyPages []*keyPage
+	// expandedKeys holds the keys of the first maxExpandedKeys accounts.
+	expandedKeys []curve.VerifyKey
 	// keyVersion counts the commits that added or replaced a key, or changed the roles.
 	keyVersion            uint64
 	roleKeys              map[[32]byte]*roleKey // immutable
@@ -87,19 +80,7 @@ func (s *State) buildIndexes(genesis *chain.Genesis) {
 	s.restoreSystem()
 	s.buildTree()
 	s.summary.AccountCount = uint32(len(s.accounts))
-
-	s.keyPages = make([]*keyPage, (len(s.accounts)+keyPageSize-1)/keyPageSize)
-	parallel.RunRanges(len(s.keyPages), 16, func(start, end int) {
-		keys := make([][32]byte, 0, keyPageSize)
-		for page := start; page < end; page++ {
-			keys = keys[:0]
-			for index := page * keyPageSize; index < min((page+1)*keyPageSize, len(s.accounts)); index++ {
-				keys = append(keys, s.accounts[index].Key)
-			}
-			s.keyPages[page] = new(keyPage)
-			curve.ExpandKeys(s.keyPages[page][:len(keys)], keys)
-		}
-	})
+	s.expandKeys()
 }
 
 // Commit applies an execution. It panics if the execution was not computed from
@@ -110,7 +91,8 @@ func (s *State) Commit(execution *Execution) {
 		panic(fmt.Sprintf("ledger: execution at height %d does not extend the state at height %d",
 			execution.Height, s.summary.Height))
 	}
-	keyPages := s.buildKeyPages(changes)
+	expanded := expandNewKeys(changes)
+	s.FlushOrders()
 	s.orders.commit(&changes.orders)
 
 	s.mutex.Lock()
@@ -125,7 +107,7 @@ func (s *State) Commit(execution *Execution) {
 	}
 	s.commitTree(changes)
 	if len(changes.newKeys) > 0 {
-		s.keyPages = keyPages
+		s.commitKeys(changes, expanded)
 		s.keyVersion++
 	}
 	s.commitSystem(changes)
@@ -135,28 +117,6 @@ func (s *State) Commit(execution *Execution) {
 	if len(changes.numbers)/listPageSize >= len(changes.accounts.pages)/8 {
 		s.spareChanges = changes
 	}
-}
-
-// buildKeyPages returns keyPages with the new keys, copying each page that changes.
-func (s *State) buildKeyPages(changes *changeSet) []*keyPage {
-	if len(changes.newKeys) == 0 {
-		return nil
-	}
-	expanded := make([]curve.VerifyKey, len(changes.newKeys))
-	parallel.RunRanges(len(expanded), 1024, func(start, end int) {
-		curve.ExpandKeys(expanded[start:end], changes.newKeys[start:end])
-	})
-	pages := slices.Clone(s.keyPages)
-	for index, number := range changes.newKeyOwners {
-		page := int(number / keyPageSize)
-		if page == len(pages) {
-			pages = append(pages, new(keyPage))
-		} else if page < len(s.keyPages) && pages[page] == s.keyPages[page] {
-			pages[page] = new(*pages[page])
-		}
-		pages[page][number%keyPageSize] = expanded[index]
-	}
-	return pages
 }
 
 // GetSummary returns the height, roots and totals.
