@@ -131,8 +131,10 @@ func TestPhoneLeavesAnEntryThatPassesOnlyWhatItCanTellFromPayments(t *testing.T)
 }
 
 // A halt that follows a failure also has a suspicion certificate in each slot, and an entry that stays dead.
-func TestHaltAddsAtMost145BytesPerSlotToAPhonesData(t *testing.T) {
+func TestHaltAddsAtMostATenthToAPhonesData(t *testing.T) {
 	const phoneCount, controlSlotCount = 6, 46
+	// haltStartSize is for the first status requests, whose size does not follow that of a frame.
+	const haltStartSize = 300
 	for _, cause := range []string{"no quorum", "isolated entries", "dead entry"} {
 		for _, slotCount := range []int{3, 10, 100} {
 			t.Run(fmt.Sprint(cause, "/", slotCount), func(t *testing.T) {
@@ -167,8 +169,8 @@ func TestHaltAddsAtMost145BytesPerSlotToAPhonesData(t *testing.T) {
 					}
 					excess := measureBytesPerSlot(slotCount) - control
 					n.t.Logf("%.0f B per slot, and %.0f B more in the halt", control, excess)
-					if excess > 145 {
-						n.t.Error("expected at most 145 B more")
+					if limit := control/10 + haltStartSize/float64(slotCount); excess > limit {
+						n.t.Errorf("expected at most %.0f B more", limit)
 					}
 				})
 			})
