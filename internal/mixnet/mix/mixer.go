@@ -276,7 +276,7 @@ func (m *Mixer) dispatchArrivals(now time.Time, arrivals []arrival) {
 		case message.Uplink:
 			m.countDrop(m.handleUplink(item.at, item.phone, content))
 		case message.Packet:
-			layer := onion.Layer{Label: content.Label, Packet: content.Data}
+			layer := content.GetLayer()
 			packets = append(packets, &arrivedPacket{at: item.at, from: item.from, Layer: layer})
 		case message.Replies:
 			m.handleReplies(item.at, item.from, content)

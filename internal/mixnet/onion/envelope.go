@@ -8,6 +8,9 @@ import (
 	"github.com/bilvana/mixledger/internal/crypto/curve"
 )
 
+// basePoint is the generator of X25519.
+var basePoint = [keySize]byte{9}
+
 // Hop is a mix that removes a layer.
 type Hop struct {
 	Node      uint16
@@ -29,8 +32,8 @@ func (r *Route) GetEntryInstruction() Instruction { return Instruction{r.Middle.
 // Envelope holds the keys of one round trip. Seal it once: mixes drop a second packet as a replay, and
 // two bodies under one key would disclose their difference.
 type Envelope struct {
-	Route  Route
-	layers [2]envelopeLayer // middle, exit
+	Route        Route
+	outer, inner envelopeLayer
 }
 
 type envelopeLayer struct {
@@ -41,45 +44,46 @@ type envelopeLayer struct {
 // NewEnvelope does all public-key work of a round trip, which is independent of the body. It returns an
 // error wrapping curve.ErrLowOrderPoint if a hop's PublicKey is unusable.
 func NewEnvelope(route Route, random io.Reader) (*Envelope, error) {
-	envelope, hops := &Envelope{Route: route}, [2]Hop{route.Middle, route.Exit}
-	var scalars, ephemeralKeys, secrets [2][keySize]byte
+	var scalars [3][keySize]byte
 	defer clear(scalars[:])
-	defer clear(secrets[:])
-	for index, hop := range hops {
-		if _, err := io.ReadFull(random, scalars[index][:]); err != nil {
-			return nil, fmt.Errorf("onion: read ephemeral key: %w", err)
-		}
-		secrets[index] = hop.PublicKey
+	if _, err := io.ReadFull(random, scalars[0][:]); err != nil {
+		return nil, fmt.Errorf("onion: read ephemeral key: %w", err)
 	}
-	curve.X25519BaseBatch(ephemeralKeys[:], scalars[:])
-	curve.X25519Batch(secrets[:], scalars[:], secrets[:])
-	for index, hop := range hops {
-		if curve.IsZero(&secrets[index]) {
+	// The kernels take as long for one multiplication as for several, so the base point joins the first batch.
+	points := [3][keySize]byte{route.Middle.PublicKey, route.Exit.PublicKey, basePoint}
+	defer clear(points[:])
+	middleSecret, exitSecret, ephemeralKey := &points[0], &points[1], &points[2]
+	scalars[1], scalars[2] = scalars[0], scalars[0]
+	curve.X25519Batch(points[:], scalars[:], points[:])
+	for index, hop := range [...]Hop{route.Middle, route.Exit} {
+		if curve.IsZero(&points[index]) {
 			return nil, fmt.Errorf("onion: mix key of node %d: %w", hop.Node, curve.ErrLowOrderPoint)
 		}
-		keys := deriveLayerKeys(&secrets[index], &ephemeralKeys[index], &hop.PublicKey, route.Label)
-		envelope.layers[index] = envelopeLayer{ephemeralKeys[index], keys}
 	}
+	envelope := &Envelope{Route: route}
+	envelope.outer = envelopeLayer{*ephemeralKey, deriveLayerKeys(middleSecret, ephemeralKey, &route.Middle.PublicKey, route.Label, true)}
+	scalars[1], scalars[2] = envelope.outer.blinding, envelope.outer.blinding
+	curve.X25519Batch(points[1:], scalars[1:], points[1:])
+	envelope.inner = envelopeLayer{*ephemeralKey, deriveLayerKeys(exitSecret, ephemeralKey, &route.Exit.PublicKey, route.Label, false)}
 	return envelope, nil
 }
 
-// Seal returns the outer packet, which is 2*LayerOverhead bytes longer than body.
+// Seal returns the outer packet, which is InnerOverhead + OuterOverhead bytes longer than body.
 func (e *Envelope) Seal(body []byte) []byte {
-	return e.layers[0].seal(e.Route.Label, Instruction{e.Route.Exit.Node, e.Route.Middle.Delay}, e.SealInner(body))
+	instruction := Instruction{e.Route.Exit.Node, e.Route.Middle.Delay}.Append(make([]byte, 0, instructionSize))
+	return e.outer.seal(e.Route.Label, instruction, e.SealInner(body)[keySize:])
 }
 
 // SealInner returns the inner packet, for a sender that is the middle itself. Call it or Seal, not both.
 func (e *Envelope) SealInner(body []byte) []byte {
-	return e.layers[1].seal(e.Route.Label, Instruction{Delay: e.Route.Exit.Delay}, body)
+	return e.inner.seal(e.Route.Label, appendDelay(make([]byte, 0, delaySize), e.Route.Exit.Delay), body)
 }
 
-func (l *envelopeLayer) seal(label Label, instruction Instruction, content []byte) []byte {
-	packet := append(make([]byte, 0, len(content)+LayerOverhead), l.ephemeralKey[:]...)
-	plaintext := append(instruction.Append(packet), content...)[keySize:]
+func (l *envelopeLayer) seal(label Label, instruction, content []byte) []byte {
+	packet := append(make([]byte, 0, keySize+len(instruction)+len(content)+tagSize), l.ephemeralKey[:]...)
+	plaintext := append(append(packet, instruction...), content...)[keySize:]
 	return newAEAD(&l.packet).Seal(packet, zeroNonce[:], plaintext, label.encode())
 }
 
 // GetReplyKeys returns the keys that open the reply to this envelope.
-func (e *Envelope) GetReplyKeys() ReplyKeys {
-	return ReplyKeys{e.layers[0].reply, e.layers[1].reply}
-}
+func (e *Envelope) GetReplyKeys() ReplyKeys { return ReplyKeys{e.outer.reply, e.inner.reply} }

@@ -16,9 +16,10 @@ const (
 	hpkeSuite = "HPKE-v1HPKE\x00\x20\x00\x01\x00\x03"
 
 	// applicationInfo is the format version.
-	applicationInfo  = "mixledger/onion/4"
-	packetExportName = "packet"
-	replyExportName  = "reply"
+	applicationInfo    = "mixledger/onion/5"
+	packetExportName   = "packet"
+	blindingExportName = "blinding"
+	replyExportName    = "reply"
 )
 
 // maxInputSize exceeds every input of computeHMAC, so that none leaves the stack.
@@ -64,9 +65,11 @@ func expandLabeled(suite string, key [sha256.Size]byte, label string, info []byt
 type layerKeys struct {
 	packet [keySize]byte
 	reply  ReplyKey
+	// blinding is the X25519 scalar that turns an outer layer's ephemeral key into that of the inner layer.
+	blinding [keySize]byte
 }
 
-func deriveLayerKeys(diffieHellman, ephemeralKey, recipientKey *[keySize]byte, label Label) layerKeys {
+func deriveLayerKeys(diffieHellman, ephemeralKey, recipientKey *[keySize]byte, label Label, isOuter bool) layerKeys {
 	extracted := extractLabeled(kemSuite, nil, "eae_prk", diffieHellman[:])
 	kemContext := append(append(make([]byte, 0, 2*keySize), ephemeralKey[:]...), recipientKey[:]...)
 	shared := expandLabeled(kemSuite, extracted, "shared_secret", kemContext, keySize)
@@ -74,7 +77,11 @@ func deriveLayerKeys(diffieHellman, ephemeralKey, recipientKey *[keySize]byte, l
 	exporter := expandLabeled(hpkeSuite, secret, "exp", keyScheduleContext, sha256.Size)
 	packet := expandLabeled(hpkeSuite, exporter, "sec", []byte(packetExportName), keySize)
 	replyContext := append(append(make([]byte, 0, maxInputSize), replyExportName...), label.encode()...)
-	return layerKeys{packet, expandLabeled(hpkeSuite, exporter, "sec", replyContext, keySize)}
+	keys := layerKeys{packet: packet, reply: expandLabeled(hpkeSuite, exporter, "sec", replyContext, keySize)}
+	if isOuter {
+		keys.blinding = expandLabeled(hpkeSuite, exporter, "sec", []byte(blindingExportName), keySize)
+	}
+	return keys
 }
 
 func newAEAD(key *[chacha20poly1305.KeySize]byte) cipher.AEAD {

@@ -20,7 +20,7 @@ func TestKeyScheduleMatchesVectorOfRFC9180(t *testing.T) {
 	var publicKeys, secrets [1][32]byte
 	curve.X25519BaseBatch(publicKeys[:], [][32]byte{privateKey})
 	curve.X25519Batch(secrets[:], [][32]byte{privateKey}, [][32]byte{ephemeralKey})
-	keys := deriveLayerKeys(&secrets[0], &ephemeralKey, &publicKeys[0], Label{Slot: 7})
+	keys := deriveLayerKeys(&secrets[0], &ephemeralKey, &publicKeys[0], Label{Slot: 7}, true)
 	export := func(context string) [keySize]byte {
 		return expandLabeled(hpkeSuite, [keySize]byte(exporterSecret), "sec", []byte(context), keySize)
 	}
@@ -35,7 +35,7 @@ func TestKeyScheduleMatchesVectorOfRFC9180(t *testing.T) {
 
 func TestKeyDerivationDoesNotAllocate(t *testing.T) {
 	var key [keySize]byte
-	if count := testing.AllocsPerRun(10, func() { deriveLayerKeys(&key, &key, &key, Label{}) }); count > 0 {
+	if count := testing.AllocsPerRun(10, func() { deriveLayerKeys(&key, &key, &key, Label{}, true) }); count > 0 {
 		t.Errorf("deriveLayerKeys allocates %v times, expected 0", count)
 	}
 }

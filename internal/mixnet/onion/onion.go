@@ -4,8 +4,9 @@
 //	phone <──Noise── entry <──reply⊕stream── middle <──sealed reply── exit
 //
 // The entry's layer is the phone's link session. The other two are nested AEAD ciphertexts under keys from HPKE
-// (RFC 9180), so the first honest mix drops an altered packet. The reply retraces the path under keys that the HPKE
-// contexts export, as in Vuvuzela, and needs no header. docs/protocol/onion.md specifies the format.
+// (RFC 9180), so the first honest mix drops an altered packet. A packet holds one ephemeral key, which the middle blinds
+// as in Sphinx. The reply retraces the path under keys that the HPKE contexts export, as in Vuvuzela, and needs no
+// header. docs/protocol/onion.md specifies the format.
 package onion
 
 import (
@@ -18,10 +19,13 @@ import (
 const (
 	keySize         = 32
 	tagSize         = 16
-	instructionSize = 2 + 2 // next node, delay
+	delaySize       = 2
+	instructionSize = 2 + delaySize // next node, delay
 
-	// LayerOverhead is the number of bytes that each of the two layers adds to a body.
-	LayerOverhead = keySize + instructionSize + tagSize
+	// InnerOverhead is the number of bytes that the inner layer adds to a body.
+	InnerOverhead = keySize + delaySize + tagSize
+	// OuterOverhead is the number of bytes that the outer layer adds to an inner packet, whose ephemeral key it replaces.
+	OuterOverhead = instructionSize + tagSize
 	// ReplyOverhead is the number of bytes that sealing adds to a reply body.
 	ReplyOverhead = tagSize
 	// MaxDelay is the longest encodable delay. Longer delays saturate.
@@ -54,16 +58,20 @@ type Instruction struct {
 
 // Append appends the binary form, with Delay in whole milliseconds.
 func (i Instruction) Append(buffer []byte) []byte {
-	buffer = binary.BigEndian.AppendUint16(buffer, i.Next)
-	return binary.BigEndian.AppendUint16(buffer, uint16(min(max(i.Delay, 0), MaxDelay).Milliseconds()))
+	return appendDelay(binary.BigEndian.AppendUint16(buffer, i.Next), i.Delay)
+}
+
+func appendDelay(buffer []byte, delay time.Duration) []byte {
+	return binary.BigEndian.AppendUint16(buffer, uint16(min(max(delay, 0), MaxDelay).Milliseconds()))
+}
+
+func decodeDelay(data []byte) time.Duration {
+	return time.Duration(binary.BigEndian.Uint16(data)) * time.Millisecond
 }
 
 // DecodeInstruction parses the first four bytes of data.
 func DecodeInstruction(data [instructionSize]byte) Instruction {
-	return Instruction{
-		binary.BigEndian.Uint16(data[:]),
-		time.Duration(binary.BigEndian.Uint16(data[2:])) * time.Millisecond,
-	}
+	return Instruction{binary.BigEndian.Uint16(data[:]), decodeDelay(data[2:])}
 }
 
 // GetCircuitID returns the name of packet on one link, by which its reply is matched. It is a prefix of the

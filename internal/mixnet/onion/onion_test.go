@@ -38,8 +38,10 @@ var (
 	}
 )
 
+var outerSize = len(testBody) + InnerOverhead + OuterOverhead
+
 func unwrapLayer(key *KeyPair, label Label, packet []byte) *Layer {
-	layer := &Layer{Label: label, Packet: packet}
+	layer := &Layer{Label: label, Packet: packet, IsOuter: len(packet) == outerSize}
 	UnwrapBatch(key, []*Layer{layer})
 	return layer
 }
@@ -49,7 +51,7 @@ func TestRoundTrip(t *testing.T) {
 	packet := envelope.Seal(testBody)
 	outer := unwrapLayer(middleKey, testRoute.Label, packet)
 	inner := unwrapLayer(exitKey, testRoute.Label, outer.Content)
-	if len(packet) != len(testBody)+2*LayerOverhead || outer.Instruction != (Instruction{500, 120 * time.Millisecond}) ||
+	if len(packet) != len(testBody)+InnerOverhead+OuterOverhead || outer.Instruction != (Instruction{500, 120 * time.Millisecond}) ||
 		inner.Instruction != (Instruction{0, MaxDelay}) ||
 		!bytes.Equal(inner.Content, testBody) {
 		t.Fatalf("the layers are %+v and %+v", outer, inner)
@@ -115,13 +117,43 @@ func TestFirstMixDropsEveryAlteration(t *testing.T) {
 			&Layer{Label: testRoute.Label, Packet: packet[:index]},
 		)
 	}
-	UnwrapBatch(middleKey, append(layers, &Layer{Label: testRoute.Label, Packet: packet}))
+	for _, layer := range layers {
+		layer.IsOuter = true
+	}
+	UnwrapBatch(middleKey, append(layers, &Layer{Label: testRoute.Label, Packet: packet, IsOuter: true}))
 	if index := slices.IndexFunc(layers, func(layer *Layer) bool { return layer.IsAuthentic }); index >= 0 {
 		t.Fatalf("alteration %d is authentic", index)
 	}
 	if unwrapLayer(exitKey, testRoute.Label, packet).IsAuthentic ||
 		!unwrapLayer(middleKey, testRoute.Label, packet).IsAuthentic {
 		t.Fatal("expected only the middle's key to open the packet, also after another key was tried")
+	}
+}
+
+func TestEachAuthenticPacketOfAMixedBatchGetsItsOwnEphemeralKey(t *testing.T) {
+	var layers []*Layer
+	for index := range 2*unwrapChunkSize + 3 {
+		route := testRoute
+		if index%3 == 1 {
+			route.Exit.PublicKey = middleKey.Public
+		}
+		envelope := must(NewEnvelope(route, rand.Reader))
+		layer := &Layer{Label: route.Label, Packet: envelope.Seal(testBody), IsOuter: true}
+		if index%3 == 1 {
+			layer.Packet, layer.IsOuter = envelope.SealInner(testBody), false
+		} else if index%3 == 2 {
+			layer.Label.Slot++
+		}
+		layers = append(layers, layer)
+	}
+	UnwrapBatch(middleKey, layers)
+	for index, layer := range layers {
+		if index%3 == 0 {
+			layer = unwrapLayer(exitKey, testRoute.Label, layer.Content)
+		}
+		if isOpened := bytes.Equal(layer.Content, testBody); isOpened != (index%3 != 2) {
+			t.Errorf("packet %d: opened is %t", index, isOpened)
+		}
 	}
 }
 
@@ -138,7 +170,7 @@ func TestLayersInteroperateWithStandardHPKE(t *testing.T) {
 	envelope := must(NewEnvelope(testRoute, rand.Reader))
 	packet := envelope.Seal(testBody)
 	privateKey := must(hpke.NewDHKEMPrivateKey(must(ecdh.X25519().NewPrivateKey(middleKey.Private[:]))))
-	info := []byte("mixledger/onion/4")
+	info := []byte("mixledger/onion/5")
 	recipient := must(hpke.NewRecipient(packet[:keySize], privateKey, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), info))
 	aead := must(chacha20poly1305.New(must(recipient.Export("packet", keySize))))
 	plaintext := must(aead.Open(nil, make([]byte, aead.NonceSize()), packet[keySize:], []byte{0, 0, 0, 77, 1}))
@@ -146,17 +178,22 @@ func TestLayersInteroperateWithStandardHPKE(t *testing.T) {
 	if !bytes.HasPrefix(plaintext, []byte{1, 244, 0, 120}) || replyKey != envelope.GetReplyKeys().middle {
 		t.Fatalf("crypto/hpke opened %x, or exports another reply key", plaintext)
 	}
+	blinding := must(ecdh.X25519().NewPrivateKey(must(recipient.Export("blinding", keySize))))
+	inner := slices.Concat(must(blinding.ECDH(must(ecdh.X25519().NewPublicKey(packet[:keySize])))), plaintext[instructionSize:])
+	if !bytes.Equal(unwrapLayer(exitKey, testRoute.Label, inner).Content, testBody) {
+		t.Fatal("the inner packet with an ephemeral key that crypto/ecdh has blinded does not open")
+	}
 }
 
 func TestLayerOfAStandardHPKESenderOpens(t *testing.T) {
 	publicKey := must(hpke.NewDHKEMPublicKey(must(ecdh.X25519().NewPublicKey(middleKey.Public[:]))))
-	info := []byte("mixledger/onion/4")
+	info := []byte("mixledger/onion/5")
 	ephemeralKey, sender, err := hpke.NewSender(publicKey, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), info)
 	if err != nil {
 		t.Fatal(err)
 	}
 	aead := must(chacha20poly1305.New(must(sender.Export("packet", keySize))))
-	plaintext := slices.Concat([]byte{1, 244, 0, 120}, testBody)
+	plaintext := slices.Concat([]byte{0, 120}, testBody)
 	packet := aead.Seal(ephemeralKey, make([]byte, aead.NonceSize()), plaintext, []byte{0, 0, 0, 77, 1})
 	layer := &Layer{Label: testRoute.Label, Packet: packet}
 	UnwrapBatch(middleKey, []*Layer{layer})
@@ -172,8 +209,9 @@ func BenchmarkUnwrap(b *testing.B) {
 			layers := make([]*Layer, size)
 			for index := range layers {
 				layers[index] = &Layer{
-					Label:  testRoute.Label,
-					Packet: must(NewEnvelope(testRoute, rand.Reader)).Seal(testBody),
+					Label:   testRoute.Label,
+					Packet:  must(NewEnvelope(testRoute, rand.Reader)).Seal(testBody),
+					IsOuter: true,
 				}
 			}
 			for b.Loop() {

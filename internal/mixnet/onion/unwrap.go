@@ -1,14 +1,19 @@
 package onion
 
-import "github.com/bilvana/mixledger/internal/crypto/curve"
+import (
+	"slices"
+
+	"github.com/bilvana/mixledger/internal/crypto/curve"
+)
 
 // KeyPair is a mix key.
 type KeyPair struct{ Private, Public [32]byte }
 
-// Layer is one packet at one mix. The caller sets Label and Packet, and UnwrapBatch sets the rest.
+// Layer is one packet at one mix. The caller sets Label, Packet and IsOuter, and UnwrapBatch sets the rest.
 type Layer struct {
-	Label  Label
-	Packet []byte
+	Label   Label
+	Packet  []byte
+	IsOuter bool
 
 	// IsAuthentic is false for a packet that was altered, is too short or was built for another key.
 	IsAuthentic bool
@@ -28,31 +33,53 @@ const unwrapChunkSize = 32
 // UnwrapBatch removes one layer from each packet and leaves Packet unchanged, so that the caller can try
 // another key. The cost per packet is lowest for batches of eight or more.
 func UnwrapBatch(key *KeyPair, layers []*Layer) {
-	var scalars, secrets [unwrapChunkSize][keySize]byte
-	defer clear(scalars[:])
-	defer clear(secrets[:])
-	for start := 0; start < len(layers); start += unwrapChunkSize {
-		chunk := layers[start:min(start+unwrapChunkSize, len(layers))]
-		for index, layer := range chunk {
-			scalars[index] = key.Private
-			copy(secrets[index][:], layer.Packet)
-		}
-		curve.X25519Batch(secrets[:len(chunk)], scalars[:len(chunk)], secrets[:len(chunk)])
-		for index, layer := range chunk {
-			layer.open(&secrets[index], &key.Public)
-		}
+	for chunk := range slices.Chunk(layers, unwrapChunkSize) {
+		unwrapChunk(key, chunk)
 	}
 }
 
-func (l *Layer) open(diffieHellman, recipientKey *[keySize]byte) {
-	if l.IsAuthentic = false; len(l.Packet) < LayerOverhead || curve.IsZero(diffieHellman) {
-		return
+func unwrapChunk(key *KeyPair, layers []*Layer) {
+	var scalars, points [unwrapChunkSize][keySize]byte
+	defer clear(scalars[:])
+	defer clear(points[:])
+	for index, layer := range layers {
+		scalars[index] = key.Private
+		copy(points[index][:], layer.Packet)
 	}
-	ephemeralKey := (*[keySize]byte)(l.Packet)
-	keys := deriveLayerKeys(diffieHellman, ephemeralKey, recipientKey, l.Label)
-	plaintext, err := newAEAD(&keys.packet).Open(nil, zeroNonce[:], l.Packet[keySize:], l.Label.encode())
-	if err == nil {
-		l.IsAuthentic, l.ReplyKey = true, keys.reply
-		l.Instruction, l.Content = DecodeInstruction([instructionSize]byte(plaintext)), plaintext[instructionSize:]
+	curve.X25519Batch(points[:len(layers)], scalars[:len(layers)], points[:len(layers)])
+	forwarded := make([]*Layer, 0, unwrapChunkSize)
+	for index, layer := range layers {
+		if blinding := layer.open(&points[index], &key.Public); layer.IsAuthentic && layer.IsOuter {
+			scalars[len(forwarded)], points[len(forwarded)] = blinding, [keySize]byte(layer.Packet)
+			forwarded = append(forwarded, layer)
+		}
 	}
+	curve.X25519Batch(points[:len(forwarded)], scalars[:len(forwarded)], points[:len(forwarded)])
+	for index, layer := range forwarded {
+		copy(layer.Content, points[index][:])
+	}
+}
+
+// open leaves room for the inner packet's ephemeral key in the Content of an outer layer, and returns its blinding scalar.
+func (l *Layer) open(diffieHellman, recipientKey *[keySize]byte) (blinding [keySize]byte) {
+	minSize, paddingSize := InnerOverhead, 0
+	if l.IsOuter {
+		minSize, paddingSize = InnerOverhead+OuterOverhead, keySize-instructionSize
+	}
+	if l.IsAuthentic = false; len(l.Packet) < minSize || curve.IsZero(diffieHellman) {
+		return blinding
+	}
+	keys := deriveLayerKeys(diffieHellman, (*[keySize]byte)(l.Packet), recipientKey, l.Label, l.IsOuter)
+	opened := make([]byte, paddingSize, paddingSize+len(l.Packet)-keySize-tagSize)
+	opened, err := newAEAD(&keys.packet).Open(opened, zeroNonce[:], l.Packet[keySize:], l.Label.encode())
+	if err != nil {
+		return blinding
+	}
+	l.IsAuthentic, l.ReplyKey = true, keys.reply
+	if l.IsOuter {
+		l.Instruction, l.Content = DecodeInstruction([instructionSize]byte(opened[paddingSize:])), opened
+	} else {
+		l.Instruction, l.Content = Instruction{Delay: decodeDelay(opened)}, opened[delaySize:]
+	}
+	return keys.blinding
 }

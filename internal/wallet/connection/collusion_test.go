@@ -20,7 +20,7 @@ func (n *testNetwork) unwrapLayer(colluders []chain.ValidatorID, label onion.Lab
 			n.t.Error(err)
 			return nil
 		}
-		layer := &onion.Layer{Label: label, Packet: packet}
+		layer := new(message.Packet{Label: label, Data: packet}.GetLayer())
 		if onion.UnwrapBatch(&keys[0], []*onion.Layer{layer}); layer.IsAuthentic {
 			return layer
 		}

@@ -377,6 +377,19 @@ func (c *Connection) handleProof(now time.Time, source *session, proof chain.Blo
 	return nil
 }
 
+// getMissingHeaders returns message.Uplink.MissingHeaders. The answer to a resend can need any of those headers, and the
+// phone asks for them whether or not it pays. Those of a retired roster cannot be verified.
+func (c *Connection) getMissingHeaders() (missing uint8) {
+	height, roster := c.lightClient.Header().Height, c.lightClient.GetView().Roster
+	for age := uint64(1); age <= message.RecentHeaderCount && height > roster.ChangeHeight+age; age++ {
+		isHeld := func(known certifiedHeader) bool { return known.proof.Header.Height == height-age }
+		if !slices.ContainsFunc(c.headers, isHeld) {
+			missing |= 1 << (age - 1)
+		}
+	}
+	return missing
+}
+
 func (c *Connection) notifyWalletOfHeader() {
 	if c.wallet.AwaitsHeader() {
 		go func() { c.countWalletError(c.wallet.HandleHeader()) }()

@@ -27,7 +27,7 @@ func (n *testNetwork) watchExit(exit chain.ValidatorID, observe func(account uin
 			if !isPacket {
 				return true
 			}
-			layer := &onion.Layer{Label: packet.Label, Packet: packet.Data}
+			layer := new(packet.GetLayer())
 			onion.UnwrapBatch(&keys[0], []*onion.Layer{layer})
 			kind, body := message.DecodeBody(layer.Content)
 			if kind != message.BodyRequest {

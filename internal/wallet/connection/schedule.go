@@ -275,6 +275,7 @@ func (c *Connection) newUplink(kind message.UplinkKind) message.Uplink {
 	header := c.lightClient.Header()
 	return message.Uplink{
 		Kind: kind, Request: c.lightClient.GetRequest(), View: message.ComputeViewDigest(header), Height: uint8(header.Height),
+		MissingHeaders: c.getMissingHeaders(),
 	}
 }
 

@@ -16,8 +16,8 @@ const (
 	AnswerSize = 480
 
 	// InnerPacketSize is the size of a packet from a middle, and OuterPacketSize that of one to a middle.
-	InnerPacketSize = 1 + MaxRequestSize + onion.LayerOverhead
-	OuterPacketSize = InnerPacketSize + onion.LayerOverhead
+	InnerPacketSize = 1 + MaxRequestSize + onion.InnerOverhead
+	OuterPacketSize = InnerPacketSize + onion.OuterOverhead
 	// ReplySize is the size of a reply on every link.
 	ReplySize = AnswerSize + onion.ReplyOverhead
 )

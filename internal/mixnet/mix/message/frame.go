@@ -20,10 +20,14 @@ const (
 	UplinkDirectory                       // no packet; only for a phone that cannot route
 )
 
-// An uplink frame starts with 16 bits: its kind, and then 0 or the number of the chunk of the next key table that the
-// phone needs, from 1.
+// An uplink frame starts with 16 bits: its kind, MissingHeaders, and then 0 or the number of the chunk of the next key
+// table that the phone needs, from 1.
 const (
-	chunkNumberBits = 14
+	// RecentHeaderCount is the number of headers before the latest one that every phone keeps complete.
+	RecentHeaderCount = 3
+
+	chunkNumberBits = 11
+	kindShift       = chunkNumberBits + RecentHeaderCount
 	chunkNumberMask = 1<<chunkNumberBits - 1
 
 	// UplinkSize is the size of a frame with a packet.
@@ -40,6 +44,8 @@ type Uplink struct {
 	View uint32
 	// Height is the low byte of that header's height.
 	Height uint8
+	// Bit i of MissingHeaders, below RecentHeaderCount, is set if the phone lacks the header i + 1 below that height.
+	MissingHeaders uint8
 
 	// The fields below are absent from UplinkDirectory.
 	Tag  uint8  // returns with the reply
@@ -52,7 +58,7 @@ type Uplink struct {
 
 // Encode returns the frame.
 func (u Uplink) Encode() []byte {
-	first := uint16(u.Kind) << chunkNumberBits
+	first := uint16(u.Kind)<<kindShift | uint16(u.MissingHeaders)<<chunkNumberBits
 	if u.Kind != UplinkDirectory && u.Request.Object.Kind == chain.ObjectMixKeys && !u.Request.Urgent {
 		first |= 1 + u.Request.Offset/BeaconChunkSize
 	}
@@ -68,7 +74,8 @@ func (u Uplink) Encode() []byte {
 func DecodeUplink(frame []byte) (Uplink, error) {
 	reader := wire.NewReader(frame)
 	first := reader.Uint16()
-	uplink := Uplink{Kind: UplinkKind(first >> chunkNumberBits), View: reader.Uint32(), Height: reader.Uint8()}
+	uplink := Uplink{Kind: UplinkKind(first >> kindShift), View: reader.Uint32(), Height: reader.Uint8()}
+	uplink.MissingHeaders = uint8(first>>chunkNumberBits) & (1<<RecentHeaderCount - 1)
 	chunkNumber := int(first & chunkNumberMask)
 	switch {
 	case uplink.Kind == UplinkDirectory && chunkNumber == 0:
