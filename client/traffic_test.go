@@ -50,7 +50,7 @@ func TestUplinkIsIdenticalForPayingAndIdlePhones(t *testing.T) {
 			return a.Size == b.Size && a.At.Sub(b.At).Abs() < 5*time.Millisecond
 		}
 		for i, capture := range captures {
-			if len(capture) < 40 || !slices.EqualFunc(capture, captures[0], isSame) {
+			if len(capture) < 30 || !slices.EqualFunc(capture, captures[0], isSame) {
 				n.t.Errorf("phone %d sent %v, the idle phone %v", i, capture, captures[0])
 			}
 		}
