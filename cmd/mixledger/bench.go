@@ -38,11 +38,14 @@ type benchHostFlags struct {
 	KeepData bool   `help:"Keep the validators' directories after the run."`
 	Profile  bool   `help:"Store pprof profiles beside the logs."`
 	Activity bool   `help:"Measure how long validators compute, send and wait in each step of a slot."`
+	Pin      bool   `help:"Confine each validator to a core of its own, and the phones to the other cores."`
 }
 
 func (f benchHostFlags) buildOptions() (host.Options, error) {
 	executable, err := os.Executable()
-	return host.Options{Executable: executable, OutputDirectory: f.Out, KeepData: f.KeepData, Profile: f.Profile, Activity: f.Activity, Progress: os.Stderr}, err
+	return host.Options{
+		Executable: executable, OutputDirectory: f.Out, KeepData: f.KeepData, Profile: f.Profile, Activity: f.Activity, Pin: f.Pin, Progress: os.Stderr,
+	}, err
 }
 
 type benchRunCommand struct {
@@ -74,9 +77,10 @@ func printSummary(result *summary.Summary, err error) error {
 }
 
 type benchPlanFlags struct {
-	Scenario string `arg:"" type:"existingfile" help:"Scenario file."`
-	Hosts    string `required:"" type:"existingfile" placeholder:"FILE" help:"Host list, with lines of NAME ROLES [ADDRESS[:FIRST_PORT]]."`
-	Digests  bool   `help:"Check outcomes on the hosts and hand over only digests and latencies."`
+	Scenario    string `arg:"" type:"existingfile" help:"Scenario file."`
+	Hosts       string `required:"" type:"existingfile" placeholder:"FILE" help:"Host list, with lines of NAME ROLES [ADDRESS[:FIRST_PORT]]."`
+	Digests     bool   `help:"Check outcomes on the hosts and hand over only digests and latencies."`
+	LocalPhones bool   `help:"Run each phone on the host of its entry."`
 }
 
 func (f benchPlanFlags) loadFiles() (s *scenario.Scenario, options plan.Options, err error) {
@@ -87,7 +91,7 @@ func (f benchPlanFlags) loadFiles() (s *scenario.Scenario, options plan.Options,
 	if err != nil {
 		return nil, options, err
 	}
-	options.Digests = f.Digests
+	options.Digests, options.LocalPhones = f.Digests, f.LocalPhones
 	options.Hosts, err = plan.ParseHosts(string(hostList))
 	return s, options, err
 }

@@ -23,8 +23,16 @@ func (n *Network) deriveCredentials(account uint32) client.Credentials {
 }
 
 // IssueCredentials returns the keys of an opening account with a device token. It costs one RSA signature.
-func (n *Network) IssueCredentials(account uint32) (credentials client.Credentials, err error) {
+func (n *Network) IssueCredentials(account uint32) (client.Credentials, error) {
+	return n.IssueSelectedCredentials(account, func([32]byte) bool { return true })
+}
+
+// IssueSelectedCredentials is IssueCredentials with the first of the account's device keys that isAccepted.
+func (n *Network) IssueSelectedCredentials(account uint32, isAccepted func(deviceKey [32]byte) bool) (credentials client.Credentials, err error) {
 	credentials = n.deriveCredentials(account)
+	for !isAccepted(credentials.DeviceKey) {
+		credentials.DeviceKey = chain.ComputeHash("devnet device key", credentials.DeviceKey[:])
+	}
 	credentials.Token, err = n.issuer.IssueUnblinded(credentials.GetDevicePublicKey())
 	return credentials, err
 }

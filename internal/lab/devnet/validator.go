@@ -40,6 +40,7 @@ type Validator struct {
 
 	executable  string
 	threadCount int
+	cores       []int // empty unless it is pinned
 
 	mutex       sync.Mutex
 	process     *process.Process // nil unless the validator should be running
@@ -78,8 +79,15 @@ func (v *Validator) Start() (err error) {
 	command := exec.Command(v.executable, arguments...) //nolint:noctx // Stop and Kill end the process.
 	// A GOMAXPROCS in the environment comes later and takes precedence.
 	command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(v.threadCount), "MIXLEDGER_ALLOW_VOLATILE_STORAGE=true"}, os.Environ()...)
-	v.process, err = process.Start(command, v.LogPath)
+	v.process, err = process.Start(command, v.LogPath, v.cores...)
 	return err
+}
+
+// Pin confines the validator to core from its next start on.
+func (v *Validator) Pin(core int) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.cores, v.threadCount = []int{core}, 1
 }
 
 // Kill ends the process with SIGKILL.

@@ -20,8 +20,8 @@ type Process struct {
 
 // Start runs command in its own process group, so that Ctrl-C reaches only the parent. Standard
 // error, and standard output unless command redirects it, are appended to logPath. On Linux the
-// kernel kills the child if the parent dies.
-func Start(command *exec.Cmd, logPath string) (*Process, error) {
+// kernel kills the child if the parent dies. The child is confined to cores, if there are any.
+func Start(command *exec.Cmd, logPath string, cores ...int) (*Process, error) {
 	logFile, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, fmt.Errorf("open log: %w", err)
@@ -32,7 +32,12 @@ func Start(command *exec.Cmd, logPath string) (*Process, error) {
 		command.Stdout = logFile
 	}
 	command.SysProcAttr = buildAttributes()
-	if err := command.Start(); err != nil {
+	if len(cores) == 0 {
+		err = command.Start()
+	} else {
+		err = runOnCores(cores, command.Start)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("start %s: %w", command.Path, err)
 	}
 	p := &Process{command: command, done: make(chan struct{})}

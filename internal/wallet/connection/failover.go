@@ -93,14 +93,14 @@ type entrySelector struct {
 	unavailable chain.Bitmap
 }
 
-// deriveDeviceSeed selects the home entry. It does not depend on the account.
-func deriveDeviceSeed(deviceKey [32]byte) uint64 {
+// DeriveDeviceSeed selects the home entry. It does not depend on the account.
+func DeriveDeviceSeed(deviceKey [32]byte) uint64 {
 	hash := sha256.Sum256(append([]byte("mixledger home entry v1\x00"), deviceKey[:]...))
 	return binary.BigEndian.Uint64(hash[:])
 }
 
 func (c *Connection) initializeEntries() {
-	c.entries.deviceSeed = deriveDeviceSeed(c.config.DeviceKey)
+	c.entries.deviceSeed = DeriveDeviceSeed(c.config.DeviceKey)
 	c.entries.records = make(map[chain.Key]*entryRecord)
 	c.entries.random = rand.New(rand.NewChaCha8(c.config.TimingSeed))
 	maxSpread := c.genesis.Parameters.BlockInterval * searchSpreadPercent / 100

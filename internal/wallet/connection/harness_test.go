@@ -187,7 +187,7 @@ func (n *testNetwork) newPhoneOfEntry(account uint32, link string, entry chain.V
 	view := n.Chain.Genesis.Directory().GetView()
 	for {
 		phone := n.newPhone(account, link)
-		if view.GetHomeEntry(deriveDeviceSeed(phone.settings.DeviceKey)) == entry {
+		if view.GetHomeEntry(DeriveDeviceSeed(phone.settings.DeviceKey)) == entry {
 			return phone
 		}
 	}

@@ -5,6 +5,7 @@ package host
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/netip"
 	"os"
@@ -38,6 +39,8 @@ type Options struct {
 	Profile bool
 	// Activity samples each validator for the shares of computing, sending and waiting in the summary.
 	Activity bool
+	// Pin confines each validator to a core of its own, and the phone workers to the other cores.
+	Pin      bool
 	Progress io.Writer
 	// Barrier, if not nil, decides when the load starts and when the run ends. Without it, the hosts of a
 	// plan do not communicate.
@@ -55,6 +58,7 @@ type run struct {
 	targets        []*target
 	workers        []*worker
 	workersStopped bool
+	workerCores    []int // empty unless the validators are pinned
 	// warmupCounters holds the counters at the start of the load.
 	warmupCounters map[string]uint64
 
@@ -139,7 +143,7 @@ func (r *run) install() error {
 	if err != nil {
 		return err
 	}
-	if err := r.markReplacement(); err != nil {
+	if err := errors.Join(r.markReplacement(), r.pinValidators()); err != nil {
 		return err
 	}
 	r.result.Name, r.result.Start, r.result.ChainID = r.host.Name, r.cluster.Genesis.Time, r.cluster.Genesis.ID().String()
@@ -152,6 +156,26 @@ func (r *run) install() error {
 		})
 	}
 	return r.resolveAddresses()
+}
+
+func (r *run) pinValidators() error {
+	if !r.options.Pin {
+		return nil
+	}
+	cores, err := process.ListCores()
+	if err != nil {
+		return err
+	}
+	validators := r.cluster.Validators
+	if required := len(validators) + min(len(r.host.Workers), 1); len(cores) < required {
+		return fmt.Errorf("host %s has %d cores, expected at least %d to pin its validators", r.host.Name, len(cores), required)
+	}
+	// The last cores, since the first one usually handles the interrupts.
+	r.workerCores = cores[:len(cores)-len(validators)]
+	for i, validator := range validators {
+		validator.Pin(cores[len(r.workerCores)+i])
+	}
+	return nil
 }
 
 // markReplacement handles a host that starts without data after the load has begun. It replaces a lost

@@ -2,6 +2,7 @@ package host
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -44,13 +45,13 @@ func (r *run) startWorker(index int) (w *worker, err error) {
 	}
 	// Spare threads spend a quarter of a worker's CPU time on wake-ups, and frequent garbage collection
 	// a tenth (journal/load-generator.md). The environment comes later and takes precedence.
-	threadCount := min(maxWorkerThreads, (runtime.NumCPU()-1)/len(r.host.Workers)+1)
+	threadCount := min(maxWorkerThreads, (cmp.Or(len(r.workerCores), runtime.NumCPU())-1)/len(r.host.Workers)+1)
 	command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(threadCount), "GOGC=300"}, os.Environ()...)
 	command.Stdout = w
 	if w.input, err = command.StdinPipe(); err != nil {
 		return nil, err
 	}
-	w.process, err = process.Start(command, w.logPath)
+	w.process, err = process.Start(command, w.logPath, r.workerCores...)
 	return w, err
 }
 

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"runtime"
-	"slices"
 	"syscall"
 
 	"github.com/bilvana/mixledger/internal/lab/devnet"
@@ -36,11 +35,8 @@ func (w *worker) newPortChooser() (chooser portChooser) {
 			chooser.loopbackAddress = fmt.Sprintf("127.%d.%d.%d:0", os.Getppid()%250+1, w.index/250, w.index%250+1)
 		}
 	}
-	for _, host := range w.plan.Hosts {
-		if slices.Contains(host.Workers, w.index) {
-			chooser.firstReserved, chooser.endReserved = host.FirstPort, host.FirstPort+2*len(host.Validators)
-		}
-	}
+	host := w.plan.FindWorkerHost(w.index)
+	chooser.firstReserved, chooser.endReserved = host.FirstPort, host.FirstPort+2*len(host.Validators)
 	return chooser
 }
 

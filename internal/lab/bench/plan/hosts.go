@@ -7,7 +7,9 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/lab/bench/scenario"
 	"github.com/bilvana/mixledger/internal/lab/devnet"
 )
@@ -89,26 +91,14 @@ func parseHost(fields []string) (Host, error) {
 	return host, nil
 }
 
-// assignShares gives each validator host consecutive validators, and each phone host the same number
-// of workers. The first and the last validator host export the ledger, so that one may be lost.
-func assignShares(hosts []Host, s *scenario.Scenario) (addresses []string, workerCount int, err error) {
-	var validatorHosts, phoneHosts []*Host
-	for i := range hosts {
-		if hosts[i].RunsValidators {
-			validatorHosts = append(validatorHosts, &hosts[i])
-		}
-		if hosts[i].RunsPhones {
-			phoneHosts = append(phoneHosts, &hosts[i])
-		}
-	}
-	if len(validatorHosts) == 0 || len(validatorHosts) > s.Validators.Count || len(phoneHosts) == 0 {
-		return nil, 0, fmt.Errorf("the host list has %d validator hosts and %d phone hosts, expected 1 to %d and at least 1",
-			len(validatorHosts), len(phoneHosts), s.Validators.Count)
-	}
-	firstAddress := net.JoinHostPort(validatorHosts[0].Address, "0")
-	if !devnet.IsLoopback(firstAddress) && s.Phones.Count > maxPhonesPerHost*len(phoneHosts) {
-		return nil, 0, fmt.Errorf("%d phones need at least %d phone hosts, because one host has ports for %d; the host list has %d",
-			s.Phones.Count, (s.Phones.Count-1)/maxPhonesPerHost+1, maxPhonesPerHost, len(phoneHosts))
+// assignValidators gives each validator host consecutive validators. The first and the last one export the ledger, so
+// that one may be lost.
+func assignValidators(hosts []Host, s *scenario.Scenario) (addresses []string, err error) {
+	validatorHosts := selectHosts(hosts, func(h Host) bool { return h.RunsValidators })
+	phoneHostCount := len(selectHosts(hosts, func(h Host) bool { return h.RunsPhones }))
+	if len(validatorHosts) == 0 || len(validatorHosts) > s.Validators.Count || phoneHostCount == 0 {
+		return nil, fmt.Errorf("the host list has %d validator hosts and %d phone hosts, expected 1 to %d and at least 1",
+			len(validatorHosts), phoneHostCount, s.Validators.Count)
 	}
 	for i, host := range validatorHosts {
 		for index := len(addresses); index < (i+1)*s.Validators.Count/len(validatorHosts); index++ {
@@ -117,11 +107,43 @@ func assignShares(hosts []Host, s *scenario.Scenario) (addresses []string, worke
 		addresses = append(addresses, devnet.ListAddresses(host.Address, host.FirstPort, len(host.Validators))...)
 		host.ExportsLedger = i == 0 || i == len(validatorHosts)-1
 	}
-	for _, host := range phoneHosts {
-		for range (s.Phones.Count-1)/(len(phoneHosts)*maxPhonesPerWorker) + 1 {
-			host.Workers = append(host.Workers, workerCount)
-			workerCount++
+	return addresses, nil
+}
+
+// assignWorkers gives each phone host the same number of workers. With LocalPhones it gives them for each home entry.
+func (p *Plan) assignWorkers() error {
+	shares, phoneCount := selectHosts(p.Hosts, func(h Host) bool { return h.RunsPhones }), p.Scenario.Phones.Count
+	genesis := p.Network.BuildGenesis(time.Time{})
+	if p.LocalPhones {
+		shares = nil
+		for _, entry := range genesis.Directory().Roster.ListRegularMixes(chain.LayerEntry) {
+			host := selectHosts(p.Hosts, func(h Host) bool { return slices.Contains(h.Validators, int(entry)) })[0]
+			if !host.RunsPhones {
+				return fmt.Errorf("host %s runs entry %d, so it needs the role phones for local phones", host.Name, entry)
+			}
+			shares = append(shares, host)
 		}
 	}
-	return addresses, workerCount, nil
+	for _, host := range shares {
+		for range (phoneCount-1)/(len(shares)*maxPhonesPerWorker) + 1 {
+			host.Workers = append(host.Workers, p.WorkerCount)
+			p.WorkerCount++
+		}
+	}
+	for _, host := range shares {
+		if count := phoneCount * len(host.Workers) / p.WorkerCount; count > maxPhonesPerHost && !devnet.IsLoopback(genesis.Members[0].Address) {
+			return fmt.Errorf("host %s would run %d phones, but has ports for %d; %d phones need at least %d phone hosts",
+				host.Name, count, maxPhonesPerHost, phoneCount, (phoneCount-1)/maxPhonesPerHost+1)
+		}
+	}
+	return nil
+}
+
+func selectHosts(hosts []Host, match func(Host) bool) (selected []*Host) {
+	for i := range hosts {
+		if match(hosts[i]) {
+			selected = append(selected, &hosts[i])
+		}
+	}
+	return selected
 }

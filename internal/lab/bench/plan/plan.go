@@ -40,6 +40,9 @@ type Options struct {
 	// ledger. It shrinks the hosts' output about 35 times, but the merged record then has no ledger
 	// for a separate checker, so use it only if the output is too large to copy (journal/benchmark.md).
 	Digests bool `json:"digests"`
+	// LocalPhones gives each phone a device key whose home entry is on the phone's own host, for machines between which a
+	// datagram costs more CPU time than on a real network. Only phone hosts with an entry then run phones.
+	LocalPhones bool `json:"local_phones,omitempty"`
 }
 
 // Plan is a prepared run.
@@ -83,10 +86,13 @@ func Prepare(directory string, s *scenario.Scenario, options Options) (*Plan, er
 		profile, _ := netem.LookupProfile(link) // The scenario is validated.
 		spec.UplinksMbit = append(spec.UplinksMbit, float64(profile.UpBitsPerSecond)/1e6)
 	}
-	if spec.Addresses, p.WorkerCount, err = assignShares(p.Hosts, s); err != nil {
+	if spec.Addresses, err = assignValidators(p.Hosts, s); err != nil {
 		return nil, err
 	}
 	if p.Network, err = devnet.Create(directory, spec); err != nil {
+		return nil, err
+	}
+	if err := p.assignWorkers(); err != nil {
 		return nil, err
 	}
 	return p, errors.Join(CopyScenario(s, directory), record.WriteJSON(filepath.Join(directory, planFile), p))
@@ -140,6 +146,16 @@ func (p *Plan) FindHost(name string) (Host, error) {
 		return Host{}, fmt.Errorf("plan %s has no host named %q", p.Directory, name)
 	}
 	return p.Hosts[index], nil
+}
+
+// FindWorkerHost returns the host that runs the worker with index, or the zero value.
+func (p *Plan) FindWorkerHost(index int) Host {
+	for _, host := range p.Hosts {
+		if slices.Contains(host.Workers, index) {
+			return host
+		}
+	}
+	return Host{}
 }
 
 // GetWorker returns the index of the worker that runs the phone of account.

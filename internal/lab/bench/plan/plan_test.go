@@ -95,3 +95,24 @@ func FuzzParseHosts(f *testing.F) {
 		}
 	})
 }
+
+func TestLocalPhonesRunOnTheHostsOfEntries(t *testing.T) {
+	// Validators 0 and 3 are the entries.
+	hosts, _ := ParseHosts("a validators,phones 127.0.0.1\nb validators,phones 127.0.0.2\nc validators,phones 127.0.0.3\nd phones 127.0.0.4")
+	s := parseScenario(t, "")
+	prepared, err := Prepare(t.TempDir(), s, Options{Hosts: hosts, LocalPhones: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var workerCounts []int
+	for _, host := range prepared.Hosts {
+		workerCounts = append(workerCounts, len(host.Workers))
+	}
+	if expected := []int{2, 0, 2, 0}; !slices.Equal(workerCounts, expected) {
+		t.Errorf("the hosts have %v workers, expected %v", workerCounts, expected)
+	}
+	hosts[2].RunsPhones = false
+	if _, err := Prepare(t.TempDir(), s, Options{Hosts: hosts, LocalPhones: true}); err == nil || !strings.Contains(err.Error(), "host c") {
+		t.Errorf("the error for an entry's host without phones is %v", err)
+	}
+}
