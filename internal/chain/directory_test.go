@@ -142,7 +142,7 @@ func TestDeadEntriesGetDistinctLiveBackups(t *testing.T) {
 		view.Live = view.Live.Subtract(chaintest.NewBitmap(dead...))
 		var backups chain.Bitmap
 		for _, home := range dead {
-			backups.Set(view.GetAssignedEntry(home))
+			backups.Set(view.GetAssignedEntry(home, 0))
 		}
 		if backups.Subtract(view.Live).Count() > 0 || backups.Count() != min(len(dead), 12-len(dead)) {
 			t.Fatalf("%d dead entries have %d backups, or one that is down", len(dead), backups.Count())

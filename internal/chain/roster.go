@@ -108,6 +108,8 @@ type Roster struct {
 	// fast and slow hold each layer's members by HasSlowUplink.
 	fast, slow   [LayerCount]Bitmap
 	regularMixes [LayerCount][]ValidatorID
+	// reserveEntries holds the entries that regularMixes lacks.
+	reserveEntries []ValidatorID
 }
 
 // NewRoster validates members, which it retains. It does not verify proofs of possession.
@@ -146,6 +148,7 @@ func NewRoster(epoch uint32, members []Member, protocol Protocol) (*Roster, erro
 		}
 	}
 	mixes := roster.SelectMixes(roster.occupied)
+	roster.reserveEntries = slices.Collect(roster.GetLayerSet(LayerEntry).Subtract(mixes).All())
 	for index, layer := range roster.layers {
 		roster.regularMixes[index] = slices.DeleteFunc(slices.Clone(layer), func(id ValidatorID) bool { return !mixes.Has(id) })
 		if len(layer) == 0 {
@@ -196,11 +199,13 @@ func (r *Roster) Layer(layer int) []ValidatorID { return r.layers[layer-1] }
 func (r *Roster) GetLayerSet(layer int) Bitmap { return r.fast[layer-1].Union(r.slow[layer-1]) }
 
 // SelectMixes returns the members of live that phones route through. Every batch waits for its slowest mix, so those
-// with a slow uplink are left out while the others in live are more than half of their layer. A member's claim can thus
-// remove only that member. See journal/slow-uplinks.md.
+// with a slow uplink are left out if the others are more than half of their layer, and at least half of its members in
+// live. A member's claim can thus remove only that member, and no mix gets over twice an equal share among the live
+// ones. See journal/load-by-capacity.md.
 func (r *Roster) SelectMixes(live Bitmap) Bitmap {
 	for index, slow := range r.slow {
-		if slow != (Bitmap{}) && 2*r.fast[index].Intersect(live).Count() > len(r.layers[index]) {
+		fast := r.fast[index]
+		if slow != (Bitmap{}) && fast.Count() > slow.Count() && fast.Intersect(live).Count() >= slow.Intersect(live).Count() {
 			live = live.Subtract(slow)
 		}
 	}

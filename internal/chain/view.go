@@ -40,38 +40,3 @@ func (v *View) GetHomeEntry(deviceSeed uint64) ValidatorID {
 		return cmp.Compare(score(a), score(b))
 	})
 }
-
-// ListProbeOrder returns every entry, starting at home, in the order in which home's phones try them.
-func (v *View) ListProbeOrder(home ValidatorID) []ValidatorID {
-	entries := v.Roster.Layer(LayerEntry)
-	start, _ := slices.BinarySearch(entries, home)
-	return slices.Concat(entries[start:], entries[:start])
-}
-
-// GetAssignedEntry returns the entry that home's phones use: home while it is live, and otherwise a live
-// backup, as early in the probe order as possible. Two groups share a backup only if more entries are down than live.
-func (v *View) GetAssignedEntry(home ValidatorID) ValidatorID {
-	entries, homes, mixes := v.Roster.Layer(LayerEntry), v.Roster.SelectMixes(v.Roster.Occupied()), v.ListMixes()
-	if v.Live.Has(home) || !homes.Has(home) || !slices.Contains(entries, home) ||
-		!slices.ContainsFunc(entries, mixes.Has) {
-		return home
-	}
-	var assigned Bitmap
-	for {
-		var taken Bitmap
-		for distance := 1; distance < len(entries); distance++ {
-			for index, entry := range entries {
-				backup := entries[(index+distance)%len(entries)]
-				if v.Live.Has(entry) || !homes.Has(entry) || assigned.Has(entry) || !mixes.Has(backup) ||
-					taken.Has(backup) {
-					continue
-				}
-				if entry == home {
-					return backup
-				}
-				assigned.Set(entry)
-				taken.Set(backup)
-			}
-		}
-	}
-}

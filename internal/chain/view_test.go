@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"pgregory.net/rapid"
+
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/chain/chaintest"
@@ -29,14 +31,14 @@ func TestSlowUplinksMixOnlyInReserve(t *testing.T) {
 	view, random := chain.View{Roster: roster, Live: roster.Occupied()}, rand.New(rand.NewPCG(1, 1))
 	listUsed := func() (used chain.Bitmap) {
 		for range 1000 {
-			used.Set(view.GetAssignedEntry(view.GetHomeEntry(random.Uint64())))
+			used.Set(view.GetAssignedEntry(view.GetHomeEntry(random.Uint64()), 0))
 			used.Set(view.DrawMix(chain.LayerMiddle, random))
 			used.Set(view.DrawMix(chain.LayerExit, random))
 		}
 		return used
 	}
-	// Each layer has four fast members of five, then three, and then two.
-	for step, isReserveUsed := range []bool{false, false, true} {
+	// Each layer has four live fast members of five, then three, two, one and none.
+	for step, isReserveUsed := range []bool{false, false, false, false, true} {
 		expected := view.Live
 		if !isReserveUsed {
 			expected = expected.Subtract(slow)
@@ -45,7 +47,19 @@ func TestSlowUplinksMixOnlyInReserve(t *testing.T) {
 			t.Errorf("step %d uses %v, expected %v", step, slices.Collect(used.All()), slices.Collect(expected.All()))
 		}
 		for layer := chain.LayerEntry; layer <= chain.LayerExit; layer++ {
-			view.Live.Clear(roster.Layer(layer)[2*step])
+			view.Live.Clear(roster.ListRegularMixes(layer)[min(step, 3)])
 		}
 	}
+}
+
+func TestNoClaimGivesAMixOverTwiceAnEqualShare(t *testing.T) {
+	base := newNetwork(t, 27).Directory.Roster
+	middles := rapid.SliceOf(rapid.SampledFrom(base.Layer(chain.LayerMiddle)))
+	rapid.Check(t, func(t *rapid.T) {
+		roster := declareSlowUplinks(t, base, middles.Draw(t, "slow")...)
+		live := roster.GetLayerSet(chain.LayerMiddle).Subtract(chaintest.NewBitmap(middles.Draw(t, "dead")...))
+		if mixCount := roster.SelectMixes(live).Count(); 2*mixCount < live.Count() {
+			t.Fatalf("%d of %d live members carry all packets", mixCount, live.Count())
+		}
+	})
 }

@@ -149,8 +149,8 @@ func (c *Connection) rankEntries(now time.Time) {
 		state.readmitted.Set(id)
 		return true
 	})
-	home := view.GetHomeEntry(state.deviceSeed)
-	assigned, mixes := view.GetAssignedEntry(home), view.ListMixes()
+	home, cohort := view.GetHomeEntry(state.deviceSeed), view.Roster.Parameters.SelectCohort(state.deviceSeed)
+	assigned, mixes := view.GetAssignedEntry(home, cohort), view.ListMixes()
 	getPenalty := func(id chain.ValidatorID) int {
 		switch {
 		case c.isAvoided(id) && !view.Live.Has(id):
@@ -166,7 +166,7 @@ func (c *Connection) rankEntries(now time.Time) {
 		}
 		return 0
 	}
-	ranking := view.ListProbeOrder(home)
+	ranking := view.ListProbeOrder(home, cohort)
 	slices.SortStableFunc(ranking, func(a, b chain.ValidatorID) int { return getPenalty(a) - getPenalty(b) })
 	if state.mode == searchTarget && (state.ranking == nil || state.ranking[0] != ranking[0]) {
 		state.mode = searchNone // Restarts the backoff.

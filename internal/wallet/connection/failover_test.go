@@ -40,7 +40,7 @@ func TestOnlyOnePayloadPacketGoesToADeadEntry(t *testing.T) {
 					var assigned chain.ValidatorID
 					n.Update(func() {
 						view := n.Chain.Directory.GetView()
-						assigned = view.GetAssignedEntry(chain.ValidatorID(home))
+						assigned = view.GetAssignedEntry(chain.ValidatorID(home), 0)
 					})
 					phone.waitForEntry(int(assigned), 2*slotLength)
 				})
