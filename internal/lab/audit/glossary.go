@@ -16,6 +16,7 @@ var glossary = []term{
 	{"Slot", "The time of one block, usually 10 s. A payment that misses its slot waits for the next."},
 	{"Slotted, poisson", "The sending schedules: one packet just before each slot, or packets at random times."},
 	{"Frame", "A packet on the link between a phone and its entry."},
+	{"Cohort", "The phones whose packets leave together and mix with each other. A network of under 120,000 phones has one."},
 	{"Lead", "How long before its slot a phone sends."},
 	{"Carried payment", "A payment that the seller's phone sends for the buyer."},
 	{"Guard", "The one exit to which a wallet sends its own queries, such as balance checks."},

@@ -138,7 +138,7 @@ func describeCarrying(curves []carrying.Curve) (sections []section) {
 }
 
 func formatHistoryTitle(report *history.Report, curve history.Curve) string {
-	return fmt.Sprintf("Simulation, %s, %d phones, nothing carried: %s", curve.Schedule, report.Scale.Phones, curve.Condition.Name)
+	return fmt.Sprintf("Simulation, %s, %d phones, nothing carried: %s", curve.Schedule, curve.Condition.CountPhones(report.Scale), curve.Condition.Name)
 }
 
 func formatAdversary(curve history.Curve) string {
@@ -158,7 +158,7 @@ func describeHistory(report *history.Report) (sections []section) {
 			row := formatPoints(formatAdversary(curves[0]), curves[0].Points)
 			s.Rows = append(s.Rows, append(row, fmt.Sprintf("%.3f", curves[0].LostSlots)))
 		}
-		s.Plots = drawPlots(report.Scale.Phones, lines)
+		s.Plots = drawPlots(first.Condition.CountPhones(report.Scale), lines)
 		sections = append(sections, s)
 	}
 	links := section{Title: "Simulation: payload frames", Rows: [][]string{{"link", "loss", "late", "mean lead", "datagrams per frame"}}}

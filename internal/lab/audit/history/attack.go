@@ -83,15 +83,17 @@ func (e *episode) observePayment(a *attack, p *payment) {
 	for index, c := range p.realPackets {
 		opensOuter, opensInner := e.findOpenedLayers(a, c.packet)
 		if !c.isDelivered || !opensInner {
+			if c.executedCount > 0 && a.TimesCohorts {
+				e.observeCohort(a, c.slot, false)
+			}
 			if c.executedCount > 0 {
 				e.schedule.observeBlock(e, a, c)
 			}
 			continue
 		}
-		// A malicious middle links the exit's packet to its entry. The reply crosses the same middle, so it adds no second chance.
-		if opensOuter {
-			a.belief.ScaleGroup(a.owner%e.LayerSize, 1/excluded)
-		}
+		// The label shows the cohort. A malicious middle links the exit's packet to its entry. The reply crosses the same
+		// middle, so it adds no second chance.
+		e.observeCohort(a, c.slot, opensOuter)
 		if opensOuter && a.Entry {
 			a.belief.ScalePhone(a.owner, 1/excluded)
 		}

@@ -3,6 +3,7 @@
 //	uplink.go    phonelink and netem on a simulated clock -> when frames reach the entry
 //	episode.go   one payment: outbox, route and mix timing -> the packets that carry it
 //	slot.go      every other phone's packet in the same slot, and what link timings reveal about them
+//	cohorts.go   each phone's cohort, and its backup while entries are down
 //	attack.go    likelihoods; slotted.go and poisson.go hold those that depend on the schedule
 //
 // Payments are far apart, so each gets an independent episode. That is the worst case: no two share a slot or an
@@ -10,8 +11,10 @@
 package history
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 	"time"
 
@@ -102,11 +105,23 @@ type Condition struct {
 	// During every OutagePeriod-th payment, DeadEntryShare of the entries fail and their phones miss one slot.
 	OutagePeriod   int     `json:"outage_period,omitempty"`
 	DeadEntryShare float64 `json:"dead_entry_share,omitempty"`
+	// IsOutageCertified puts those phones on their backups before the payment, so that they miss no slot.
+	IsOutageCertified bool `json:"outage_certified,omitempty"`
+	// PhoneFactor, unless it is 0, multiplies Scale.Phones.
+	PhoneFactor float64 `json:"phone_factor,omitempty"`
+	// CohortCount is 0 or a power of two. The attacked accounts are in the last cohort, which is closest to the hand-off.
+	CohortCount int        `json:"cohort_count,omitempty"`
+	CohortRule  CohortRule `json:"cohort_rule,omitempty"`
 	// Streaming adds two earlier hand-offs, as format 1 had. It is a control: the product hands off once.
 	Streaming bool `json:"streaming,omitempty"`
 	// OmitsMissingReplies leaves a phone without a frame if its reply is missing. It is a control: the product
 	// substitutes random bytes at the middle and at the entry.
 	OmitsMissingReplies bool `json:"omits_missing_replies,omitempty"`
+}
+
+// CountPhones returns the size of the network under c.
+func (c Condition) CountPhones(scale Scale) int {
+	return int(math.Round(float64(scale.Phones) * cmp.Or(c.PhoneFactor, 1)))
 }
 
 // Threat is what changes the traffic itself: an active adversary, absent phones, or a defence against them.
@@ -125,9 +140,9 @@ type Threat struct {
 	SecondEntry bool `json:"second_entry,omitempty"`
 	// OfflineShare is the probability that a phone is offline during a payment.
 	OfflineShare float64 `json:"offline_share,omitempty"`
-	// CohortSize is a defence: so many phones share their online periods, and each misses CohortAbsence of them.
-	CohortSize    int     `json:"cohort_size,omitempty"`
-	CohortAbsence float64 `json:"cohort_absence,omitempty"`
+	// SharedSessionSize is a defence: so many phones share their online periods, and each misses SharedSessionAbsence of them.
+	SharedSessionSize    int     `json:"shared_session_size,omitempty"`
+	SharedSessionAbsence float64 `json:"shared_session_absence,omitempty"`
 	// BatchSize is a defence: a phone waits until so many single payments fill one packet.
 	BatchSize int `json:"batch_size,omitempty"`
 }
@@ -155,6 +170,9 @@ type Adversary struct {
 	Stripes bool `json:"stripes,omitempty"`
 	// ProposerShare is the share of blocks for which it also sees a transaction's exit.
 	ProposerShare float64 `json:"proposer_share,omitempty"`
+	// TimesCohorts shows the cohort of each transaction, as a hand-off for each cohort would. That bounds what an
+	// adversary learns by timing or delaying one cohort's packets.
+	TimesCohorts bool `json:"times_cohorts,omitempty"`
 	// ExitShare and MiddleShare are the shares of those layers that it runs.
 	ExitShare   float64 `json:"exit_share,omitempty"`
 	MiddleShare float64 `json:"middle_share,omitempty"`

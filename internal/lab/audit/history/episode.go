@@ -34,7 +34,8 @@ const (
 
 var homeProfile, _ = netem.LookupProfile("home") // The profile is built in.
 
-// packet is one payload packet. Mixes are numbered from 0 within their layer.
+// packet is one payload packet. Mixes are numbered from 0 within their layer. Its times count as if its cohort's
+// boundary were the start of the slot.
 type packet struct {
 	slot         int
 	middle, exit int
@@ -66,25 +67,28 @@ type episode struct {
 	index       int
 	isOffline   []bool // by phone; nil if all are online
 	deadEntries []int
+	backups     []int          // by group; nil without deadEntries
+	cohorts     []chain.Cohort // by leaf
 	slots       map[int]*slot
 }
 
 func (sim *simulation) newEpisode(index int) *episode {
-	e := &episode{simulation: sim, index: index, slots: map[int]*slot{}}
+	e := &episode{simulation: sim, index: index, cohorts: sim.Condition.listCohorts(index), slots: map[int]*slot{}}
 	if period := sim.Condition.OutagePeriod; period > 0 && index%period == period/2 {
 		e.deadEntries = sim.random.Perm(sim.LayerSize)[:sim.countMixes(sim.Condition.DeadEntryShare)]
 		if sim.IsOwnEntryDead {
 			e.deadEntries = []int{0}
 		}
+		e.backups = e.assignBackups()
 	}
 	if threat := sim.Threat; threat.OfflineShare > 0 {
 		e.isOffline = make([]bool, sim.Phones)
-		var isCohortOffline bool
+		var isSessionOffline bool
 		for phone := range e.isOffline {
-			if phone%max(threat.CohortSize, 1) == 0 {
-				isCohortOffline = sim.drawEvent(threat.OfflineShare)
+			if phone%max(threat.SharedSessionSize, 1) == 0 {
+				isSessionOffline = sim.drawEvent(threat.OfflineShare)
 			}
-			e.isOffline[phone] = isCohortOffline || sim.drawEvent(threat.CohortAbsence)
+			e.isOffline[phone] = isSessionOffline || sim.drawEvent(threat.SharedSessionAbsence)
 		}
 	}
 	return e
@@ -93,7 +97,7 @@ func (sim *simulation) newEpisode(index int) *episode {
 func (e *episode) isOnline(phone int) bool { return e.isOffline == nil || !e.isOffline[phone] }
 
 func (e *episode) getProfile(phone int) string {
-	return phoneProfiles[phone/e.LayerSize%len(phoneProfiles)]
+	return phoneProfiles[phone/e.groupCount%len(phoneProfiles)]
 }
 
 func (e *episode) isMiddleDead(middle, slot int) bool {

@@ -104,9 +104,9 @@ func TestAttacksThatIdentifyThePhone(t *testing.T) {
 
 func TestDefencesKeepAnonymitySets(t *testing.T) {
 	for name, experiment := range map[string]Experiment{
-		"second entry": newThreatExperiment("", Threat{MaliciousEntry: true, FrameDropShare: 0.5, SecondEntry: true}),
-		"cohorts":      newThreatExperiment("", Threat{OfflineShare: 0.4, CohortSize: 100, CohortAbsence: 0.001}),
-		"probes":       newReplyDropExperiment(0.3, 0, ""),
+		"second entry":    newThreatExperiment("", Threat{MaliciousEntry: true, FrameDropShare: 0.5, SecondEntry: true}),
+		"shared sessions": newThreatExperiment("", Threat{OfflineShare: 0.4, SharedSessionSize: 100, SharedSessionAbsence: 0.001}),
+		"probes":          newReplyDropExperiment(0.3, 0, ""),
 	} {
 		if point := runExperiment(t, experiment)[0]; point.SetSize < 50 {
 			t.Errorf("%s: %+v, expected a set of at least 50", name, point)

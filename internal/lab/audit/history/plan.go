@@ -58,6 +58,26 @@ func listEntryStrategies() (strategies []Threat) {
 	return append(strategies, Threat{MaliciousEntry: true, FrameDropShare: 1 - route.ProbeShare})
 }
 
+func newPassiveColluderExperiment() Experiment {
+	adversary := entryColluder
+	adversary.Name += ", if it drops nothing"
+	return Experiment{Threat: Threat{MaliciousEntry: true}, Adversaries: []Adversary{adversary}}
+}
+
+// listActiveExperiments returns the adversaries that each need a Threat of their own.
+func listActiveExperiments() []Experiment {
+	return []Experiment{
+		newReplyDropExperiment(0.1, 0, ""),
+		newReplyDropExperiment(0.3, 0, ""),
+		{Strategies: listEntryStrategies(), Adversaries: []Adversary{entryOperator, entryColluder}},
+		newThreatExperiment("the phone's entry, if it drops only 5%", Threat{MaliciousEntry: true, FrameDropShare: 0.05}),
+		newPassiveColluderExperiment(),
+		newThreatExperiment("observer of phones that are online 90%", Threat{OfflineShare: 0.1}),
+		newThreatExperiment("observer of phones that are online 60%", Threat{OfflineShare: 0.4}),
+		newThreatExperiment("observer of phones that are online 30%", Threat{OfflineShare: 0.7}),
+	}
+}
+
 // ListExperiments returns every adversary under every condition and both schedules, followed by the experiments that
 // apply to the slotted schedule only.
 func ListExperiments() (experiments []Experiment) {
@@ -67,8 +87,7 @@ func ListExperiments() (experiments []Experiment) {
 			experiments = append(experiments, experiment)
 		}
 	}
-	passiveColluder := Experiment{Threat: Threat{MaliciousEntry: true}, Adversaries: []Adversary{entryColluder}}
-	passiveColluder.Adversaries[0].Name += ", if it drops nothing"
+	passiveColluder := newPassiveColluderExperiment()
 	healthy := Condition{Name: "healthy"}
 	for _, schedule := range []chain.Schedule{chain.ScheduleSlotted, chain.SchedulePoisson} {
 		passive := []Adversary{linkObserver, ledgerReader, newMixOperator(0.1, ""), newMixOperator(0.3, "")}
@@ -84,22 +103,8 @@ func ListExperiments() (experiments []Experiment) {
 			{Name: "layer loss", DeadMiddleShare: 0.25},
 			{Name: "busy proposer", LateHandoffShare: 0.2},
 		} {
-			add(
-				schedule,
-				condition,
-				Experiment{Adversaries: passive},
-				newReplyDropExperiment(0.1, 0, ""),
-				newReplyDropExperiment(0.3, 0, ""),
-				Experiment{Strategies: listEntryStrategies(), Adversaries: []Adversary{entryOperator, entryColluder}},
-				newThreatExperiment(
-					"the phone's entry, if it drops only 5%",
-					Threat{MaliciousEntry: true, FrameDropShare: 0.05},
-				),
-				passiveColluder,
-				newThreatExperiment("observer of phones that are online 90%", Threat{OfflineShare: 0.1}),
-				newThreatExperiment("observer of phones that are online 60%", Threat{OfflineShare: 0.4}),
-				newThreatExperiment("observer of phones that are online 30%", Threat{OfflineShare: 0.7}),
-			)
+			add(schedule, condition, Experiment{Adversaries: passive})
+			add(schedule, condition, listActiveExperiments()...)
 		}
 	}
 	add(
@@ -124,6 +129,7 @@ func ListExperiments() (experiments []Experiment) {
 		newReplyDropExperiment(0.1, 0, ""),
 	)
 	experiments = append(experiments, listOutageExperiments()...)
+	experiments = append(experiments, listCohortExperiments()...)
 	for paths := range pathsCount {
 		name := "paths: " + paths.String()
 		withholdingColluder := passiveColluder
@@ -170,12 +176,12 @@ func ListExperiments() (experiments []Experiment) {
 			Threat{OfflineShare: 0.4, BatchSize: 7},
 		),
 		newThreatExperiment(
-			"observer of phones that are online 60%, cohorts of 1,000, 1% absent",
-			Threat{OfflineShare: 0.4, CohortSize: 1000, CohortAbsence: 0.01},
+			"observer of phones that are online 60%, 1,000 at the same times, 1% absent",
+			Threat{OfflineShare: 0.4, SharedSessionSize: 1000, SharedSessionAbsence: 0.01},
 		),
 		newThreatExperiment(
-			"observer of phones that are online 60%, cohorts of 1,000, 0.1% absent",
-			Threat{OfflineShare: 0.4, CohortSize: 1000, CohortAbsence: 0.001},
+			"observer of phones that are online 60%, 1,000 at the same times, 0.1% absent",
+			Threat{OfflineShare: 0.4, SharedSessionSize: 1000, SharedSessionAbsence: 0.001},
 		),
 	)
 	return experiments

@@ -106,8 +106,7 @@ func measureLinks(scale Scale) ([]LinkResult, error) {
 	return links, group.Wait()
 }
 
-// simulation is the state of one experiment. Phone i uses entry i mod LayerSize, and the malicious mixes of a layer are its
-// lowest-numbered ones.
+// simulation is the state of one experiment. The malicious mixes of a layer are its lowest-numbered ones.
 type simulation struct {
 	Scale
 	Experiment
@@ -120,6 +119,7 @@ type simulation struct {
 	random         *route.Source
 	eviction       *eviction
 
+	groupCount                  int
 	owners                      []int // the phones of the attacked accounts
 	isOwner                     []bool
 	fixedMiddles                []int // by phone, under PathsFixedMiddle
@@ -133,8 +133,12 @@ type simulation struct {
 func newSimulation(scale Scale, experiment Experiment, links []LinkResult) (*simulation, error) {
 	// An experiment draws the same numbers whichever others run with it.
 	seed := sha256.Sum256(fmt.Append(nil, scale.Seed, experiment.Schedule, experiment.Condition, experiment.Threat))
+	scale.Phones = experiment.Condition.CountPhones(scale)
+	// Each group has a phone, so that drawOwners finds one.
+	scale.Phones = max(scale.Phones, scale.LayerSize*experiment.Condition.getLeafCount())
 	sim := &simulation{
-		Scale: scale, Experiment: experiment, schedule: slottedModel{}, random: route.NewSeededSource(seed),
+		groupCount: scale.LayerSize * experiment.Condition.getLeafCount(),
+		Scale:      scale, Experiment: experiment, schedule: slottedModel{}, random: route.NewSeededSource(seed),
 		genesis: &chain.Genesis{Time: timeOrigin, Parameters: chain.GetDefaultParameters(experiment.Schedule)},
 		links:   slices.DeleteFunc(slices.Clone(links), func(link LinkResult) bool { return link.Loss != experiment.Condition.Loss }),
 		isOwner: make([]bool, scale.Phones), packets: make([]packet, scale.Phones), events: make([][]uint64, scale.LayerSize),
@@ -157,13 +161,7 @@ func newSimulation(scale Scale, experiment Experiment, links []LinkResult) (*sim
 	if experiment.Threat.LossLimit > 0 {
 		sim.eviction = sim.estimateEviction()
 	}
-	stride := 1
-	if experiment.Threat.MaliciousEntry || experiment.IsOwnEntryDead {
-		stride = scale.LayerSize
-	}
-	for _, position := range sim.random.Perm(scale.Phones / stride)[:scale.Accounts] {
-		sim.owners, sim.isOwner[position*stride] = append(sim.owners, position*stride), true
-	}
+	sim.drawOwners()
 	members := make([]chain.Member, scale.LayerSize*chain.LayerCount)
 	for id := range members {
 		name := fmt.Sprint("v", id)
@@ -179,15 +177,28 @@ func newSimulation(scale Scale, experiment Experiment, links []LinkResult) (*sim
 	return sim, nil
 }
 
+// drawOwners selects up to Accounts phones of the last leaf.
+func (sim *simulation) drawOwners() {
+	entryCount := sim.LayerSize
+	if sim.Threat.MaliciousEntry || sim.IsOwnEntryDead {
+		entryCount = 1
+	}
+	positions := sim.random.Perm(sim.Phones / sim.groupCount * entryCount)
+	for _, position := range positions[:min(sim.Accounts, len(positions))] {
+		phone := (position/entryCount+1)*sim.groupCount - sim.LayerSize + position%entryCount
+		sim.owners, sim.isOwner[phone] = append(sim.owners, phone), true
+	}
+}
+
 func (sim *simulation) runAttacks(ctx context.Context) ([]Curve, error) {
 	checkpoints := posterior.ListCheckpoints(sim.Transactions)
 	attacks := make([][]*attack, len(sim.owners)) // by account and adversary
 	for account, owner := range sim.owners {
 		for _, adversary := range sim.Adversaries {
-			belief := posterior.New(sim.Phones, sim.LayerSize)
-			if adversary.Entry {
+			belief := posterior.New(sim.Phones, sim.groupCount)
+			for group := 0; adversary.Entry && group < sim.groupCount; group += sim.LayerSize {
 				// Only the accounts of its own phones are scored, so no other phone is a candidate.
-				belief.ScaleGroup(0, 1/(excluded*excluded))
+				belief.ScaleGroup(group, 1/(excluded*excluded))
 			}
 			attacks[account] = append(attacks[account], &attack{Adversary: adversary, owner: owner, belief: belief})
 		}

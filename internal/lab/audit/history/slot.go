@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
 )
 
 // slot is one round of the slotted schedule.
@@ -15,7 +17,7 @@ type slot struct {
 	latePhones []int // the keys of lateness, in order
 	// attacked holds the packets of the attacked accounts' phones.
 	attacked map[int]packet
-	flows    *flows
+	flows    map[chain.Cohort]*flows
 	// firstEntry holds the packets of entry 0, once an adversary that runs it has asked for them.
 	firstEntry []packet
 }
@@ -24,7 +26,7 @@ func (e *episode) getSlot(number int) *slot {
 	if s := e.slots[number]; s != nil {
 		return s
 	}
-	s := &slot{number: number, lateness: map[int]time.Duration{}, attacked: map[int]packet{}}
+	s := &slot{number: number, lateness: map[int]time.Duration{}, attacked: map[int]packet{}, flows: map[chain.Cohort]*flows{}}
 	for _, link := range e.links {
 		for phone := range e.drawPhones(link.LateShare) {
 			if e.getProfile(phone) == link.Profile {
@@ -41,7 +43,7 @@ func (e *episode) getSlot(number int) *slot {
 		}
 	}
 	for _, entry := range e.deadEntries {
-		for phone := entry; number == firstSlot && phone < e.Phones; phone += e.LayerSize {
+		for phone := entry; number == firstSlot && !e.Condition.IsOutageCertified && phone < e.Phones; phone += e.LayerSize {
 			s.lateness[phone] = never
 		}
 	}
@@ -69,9 +71,10 @@ func (e *episode) isFrameDropped(phone int) bool {
 	return phone%e.LayerSize == 0 && !e.Threat.SecondEntry && e.drawEvent(e.Threat.FrameDropShare)
 }
 
-// flows is what the times on all links say about which entry each packet came from. An exponential delay has no
-// memory, so every packet in a middle is equally likely to be the next to leave, and these shares are exact. Loops
-// would add noise and are left out, which favours the adversary. All innermost slices are indexed by entry.
+// flows is what the times on all links say about which entry each packet of one cohort came from. An exponential
+// delay has no memory, so every packet in a middle is equally likely to be the next to leave, and these shares are
+// exact. Loops and other cohorts would add noise and are left out, which favours the adversary. All innermost slices
+// are indexed by entry.
 type flows struct {
 	sentCounts []float64
 	// byHandoff[exit][index] is the expected number of each entry's packets in that hand-off.
@@ -90,9 +93,9 @@ func encodeEvent(at time.Duration, phone int) uint64 {
 	return uint64(at.Microseconds())<<(phoneBits+1) | uint64(phone)
 }
 
-func (e *episode) getFlows(s *slot) *flows {
-	if s.flows != nil {
-		return s.flows
+func (e *episode) getFlows(s *slot, cohort chain.Cohort) *flows {
+	if f := s.flows[cohort]; f != nil {
+		return f
 	}
 	f := &flows{sentCounts: make([]float64, e.LayerSize), byPhone: map[int][]float64{}, byHandoff: make([][][]float64, e.LayerSize)}
 	for exit := range f.byHandoff {
@@ -104,10 +107,12 @@ func (e *episode) getFlows(s *slot) *flows {
 		e.events[middle] = e.events[middle][:0]
 	}
 	latePhones := s.latePhones
-	for phone := range e.packets {
+	for phone := range e.listPhones(cohort) {
 		arrival := e.getSlotStart(s.number)
-		if len(latePhones) > 0 && latePhones[0] == phone {
-			arrival, latePhones = arrival+s.lateness[phone], latePhones[1:]
+		for ; len(latePhones) > 0 && latePhones[0] <= phone; latePhones = latePhones[1:] {
+			if latePhones[0] == phone {
+				arrival += s.lateness[phone]
+			}
 		}
 		p := &e.packets[phone]
 		if e.isOwner[phone] {
@@ -116,7 +121,7 @@ func (e *episode) getFlows(s *slot) *flows {
 			*p = e.routePacket(phone, s.number, arrival)
 		}
 		if p.isForwarded {
-			f.sentCounts[phone%e.LayerSize]++
+			f.sentCounts[e.getEntry(phone, s.number)]++
 		}
 		if p.isDelivered {
 			e.events[p.middle] = append(e.events[p.middle], encodeEvent(p.middleArrival, phone), encodeEvent(p.middleDeparture, phone)|departureFlag)
@@ -124,31 +129,31 @@ func (e *episode) getFlows(s *slot) *flows {
 	}
 	for _, events := range e.events {
 		slices.Sort(events)
-		e.traceMiddle(f, events)
+		e.traceMiddle(f, events, e.getSlotStart(s.number)+cohort.GetOffset(e.parameters.BlockInterval))
 	}
-	s.flows = f
+	s.flows[cohort] = f
 	return f
 }
 
-// traceMiddle follows the expected composition of one middle's pool through its events.
-func (e *episode) traceMiddle(f *flows, events []uint64) {
+// traceMiddle follows the expected composition of one middle's pool through its events. The hand-offs count from slotStart.
+func (e *episode) traceMiddle(f *flows, events []uint64, slotStart time.Duration) {
 	// The pool holds scale * pool[entry] packets of each entry, so a departure only changes scale.
 	pool, scale, size := make([]float64, e.LayerSize), 1.0, 0.0
 	for _, event := range events {
 		phone := int(event & (departureFlag - 1))
+		p := &e.packets[phone]
 		if event&departureFlag == 0 {
-			pool[phone%e.LayerSize] += 1 / scale
+			pool[e.getEntry(phone, p.slot)] += 1 / scale
 			size++
 			continue
 		}
-		p := &e.packets[phone]
 		if e.isOwner[phone] {
 			f.byPhone[phone] = make([]float64, e.LayerSize)
 			addScaled(f.byPhone[phone], pool, scale/size)
 		}
 		remaining := 1.0 // the probability that the exit's delay outlasts the earlier hand-offs
 		for index, counts := range f.byHandoff[p.exit] {
-			handoffAt := e.getSlotStart(p.slot) + e.handoffOffsets[index]
+			handoffAt := slotStart + e.handoffOffsets[index]
 			later := min(1, math.Exp(-e.toHopDelays(handoffAt-p.exitArrival)))
 			if later < remaining {
 				addScaled(counts, pool, (remaining-later)*scale/size)

@@ -51,24 +51,36 @@ func (slottedModel) observeBlock(e *episode, a *attack, c realPacket) {
 	if c.block != c.slot || a.knowsEntry() || !isProposer && !a.Stripes {
 		return
 	}
-	f, counts := e.getFlows(current), make([]float64, e.LayerSize)
-	for exit, handoffs := range f.byHandoff {
-		if exit == c.exit || !isProposer {
-			addScaled(counts, handoffs[index], 1)
+	e.observeFlows(a, current, a.TimesCohorts, func(f *flows) []float64 {
+		counts := make([]float64, e.LayerSize)
+		for exit, handoffs := range f.byHandoff {
+			if exit == c.exit || !isProposer {
+				addScaled(counts, handoffs[index], 1)
+			}
 		}
-	}
-	observeFlow(a, f, counts)
+		return counts
+	})
 }
 
-// observeFlow weighs each entry by the share of its packets that counts attributes to the observation.
-func observeFlow(a *attack, f *flows, counts []float64) {
+// observeFlows weighs each group by the share of the packets of its entry and cohort that countPackets attributes to the
+// observation. With knowsCohort it leaves the other cohorts as they are.
+func (e *episode) observeFlows(a *attack, s *slot, knowsCohort bool, countPackets func(*flows) []float64) {
 	var total, totalSent float64
-	for entry, count := range counts {
-		total, totalSent = total+count, totalSent+f.sentCounts[entry]
+	counts := map[chain.Cohort][]float64{}
+	for _, cohort := range e.cohorts {
+		if counts[cohort] != nil || knowsCohort && cohort != e.getCohort(a.owner) {
+			continue
+		}
+		f := e.getFlows(s, cohort)
+		counts[cohort] = countPackets(f)
+		for entry, count := range counts[cohort] {
+			total, totalSent = total+count, totalSent+f.sentCounts[entry]
+		}
 	}
-	for entry, count := range counts {
-		if f.sentCounts[entry] > 0 {
-			a.belief.ScaleGroup(entry, count/f.sentCounts[entry]*totalSent/total+excluded)
+	for group := range e.groupCount {
+		cohort, entry := e.getCohort(group), e.getEntry(group, s.number)
+		if counts[cohort] != nil && s.flows[cohort].sentCounts[entry] > 0 {
+			a.belief.ScaleGroup(group, counts[cohort][entry]/s.flows[cohort].sentCounts[entry]*totalSent/total+excluded)
 		}
 	}
 }
@@ -87,8 +99,7 @@ func (slottedModel) observeExit(e *episode, a *attack, c realPacket, knowsDepart
 	if a.Entry {
 		e.observeMiddle(a, e.getFirstEntry(s), c)
 	} else if !a.knowsEntry() {
-		f := e.getFlows(s)
-		observeFlow(a, f, f.byPhone[a.owner])
+		e.observeFlows(a, s, true, func(f *flows) []float64 { return f.byPhone[a.owner] })
 	}
 }
 
@@ -96,7 +107,7 @@ func (slottedModel) observeExit(e *episode, a *attack, c realPacket, knowsDepart
 func (e *episode) observeMiddle(a *attack, packets []packet, c realPacket) {
 	weights, total, sentCount := make([]float64, len(packets)), 0.0, 0.0
 	for index, p := range packets {
-		if !p.isForwarded {
+		if !p.isForwarded || e.getCohort(index*e.LayerSize) != e.getCohort(a.owner) {
 			continue
 		}
 		sentCount++
