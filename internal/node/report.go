@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/transport/peerwatch"
 	"github.com/bilvana/mixledger/internal/transport/udp"
 )
@@ -141,7 +142,24 @@ func (s *Status) listNetworkRows() []ReportRow {
 		rows = append(rows, ReportRow{fmt.Sprintf("Layer %d", index+1), text,
 			100*layer.Live < minLivePercent*layer.Members})
 	}
-	return rows
+	return append(rows, s.listCohortRows()...)
+}
+
+// listCohortRows returns an entry's advice on cohort_count. It follows from its own phones only, so no peer can cause it.
+func (s *Status) listCohortRows() []ReportRow {
+	// tolerancePercent keeps a population near a threshold from causing a warning either way.
+	const tolerancePercent = 10
+	if s.Layer != chain.LayerEntry || len(s.Layers) == 0 || s.Mix.QuietHourPhones == 0 {
+		return nil
+	}
+	phoneCount := s.Mix.QuietHourPhones * s.Layers[0].Live
+	margin := phoneCount * tolerancePercent / 100
+	isAdvisable := chain.AdviseCohortCount(phoneCount-margin) <= s.CohortCount && s.CohortCount <= chain.AdviseCohortCount(phoneCount+margin)
+	text := fmt.Sprintf("%d, for about %d phones in the quietest hour", s.CohortCount, phoneCount)
+	if !isAdvisable {
+		text += fmt.Sprintf("; set cohort_count to %d if most entries advise that", chain.AdviseCohortCount(phoneCount))
+	}
+	return []ReportRow{{"Cohorts", text, !isAdvisable}}
 }
 
 // listHostRows returns a warning for each setting of the host that the validator could not correct.

@@ -70,6 +70,7 @@ type Status struct {
 	History        history.Status `json:"history"`
 	ConnectedPeers int            `json:"connected_peers"`
 	PhoneCount     int            `json:"phone_count"`
+	CohortCount    int            `json:"cohort_count"`
 	PhoneAccess    PhoneAccess    `json:"phone_access"`
 	Replica        replica.Status `json:"replica"`
 	Mix            mix.Statistics `json:"mix"`
@@ -133,7 +134,7 @@ func (n *Node) GetStatus() Status {
 		Replica: *replicaStatus, Mix: n.mixer.GetStatistics(), MixLateness: egressTotals.MixLateness,
 		IngressBytes: meshTotals.IngressBytes, EgressBytes: egressTotals.Bytes, Retransmissions: meshTotals.Retransmissions,
 		RecentLatenessP99: n.lateness.getRecent(egressTotals.MixLateness).Quantile(0.99),
-		TotalStake:        roster.TotalStake(), Drops: make(map[string]uint64),
+		TotalStake:        roster.TotalStake(), Drops: make(map[string]uint64), CohortCount: roster.Parameters.GetCohortCount(),
 	}
 	if roster.Has(state.Self) {
 		status.Name, status.Layer = roster.Members[state.Self].Name, roster.Members[state.Self].Layer

@@ -1,6 +1,7 @@
 package mix
 
 import (
+	"math"
 	"math/rand/v2"
 
 	"github.com/bilvana/mixledger/internal/chain"
@@ -31,14 +32,15 @@ type concentration struct {
 type linkLoad struct{ packetCount, congestionThreshold int }
 
 // recordPairCount notes that entry has sent pairCount batched packets to one exit, and reports whether it is marked.
-func (m *Mixer) recordPairCount(entry chain.ValidatorID, pairCount int) (isMarked bool) {
+func (m *middle) recordPairCount(entry chain.ValidatorID, pairCount int) (isMarked bool) {
 	record := m.concentrations.Get(entry)
 	if m.currentSlot >= record.expirySlot {
 		*record = concentration{drawTriangular(m.random.Rand, minAllowance, maxAllowance), m.currentSlot + allowanceSlots}
 	}
-	// The shares of all entries add up to a middle's quota at an exit.
-	share := middleQuotaFactor * m.limits.byPeer[entry] / max(m.limits.liveCounts[chain.LayerExit], 1)
-	if pairCount > max(int(share), minPairShare) {
+	// Twice the mean of an entry that uses its whole quota adds up to a middle's quota at an exit. A small mean needs three
+	// standard deviations more, or chance would mark honest entries.
+	mean := float64(m.limits.byPeer[entry]) / float64(max(m.limits.liveCounts[chain.LayerExit], 1))
+	if pairCount > max(int(middleQuotaFactor*mean), int(mean+3*math.Sqrt(mean)), minPairShare) {
 		record.allowance--
 		if record.allowance < 0 {
 			record.expirySlot = m.currentSlot + markedSlots
@@ -48,7 +50,7 @@ func (m *Mixer) recordPairCount(entry chain.ValidatorID, pairCount int) (isMarke
 }
 
 // admitToLink counts a batched packet for exit, unless the link is congested and the packet's entry is marked.
-func (m *Mixer) admitToLink(state *slotState, exit chain.ValidatorID, isMarked bool) bool {
+func (m *middle) admitToLink(state *slotState, exit chain.ValidatorID, isMarked bool) bool {
 	load := state.linkLoads.Get(exit)
 	if load.packetCount == 0 {
 		quota := int(m.limits.byPeer[m.state.Self])

@@ -12,12 +12,12 @@ import (
 // designQuota is an entry's quota at a middle, with designLayerSize mixes per layer and 20 Mbit/s.
 const designQuota, designLayerSize = 190, 80
 
-func createDesignMiddle() *Mixer {
+func createDesignMiddle() *middle {
 	limits := new(quotas)
 	limits.byPeer[entryID], limits.byPeer[middleID] = designQuota, middleQuotaFactor*designQuota
 	limits.liveCounts[chain.LayerExit] = designLayerSize
-	return &Mixer{inputs: inputs{state: &ChainState{Self: middleID}}, limits: limits,
-		random: route.NewSeededSource([32]byte{1})}
+	shared := &core{inputs: inputs{state: &ChainState{Self: middleID}}, limits: limits, random: route.NewSeededSource([32]byte{1})}
+	return &middle{core: shared}
 }
 
 // An entry's best test for a phone's packet is the count of its own packets before a limit took effect.

@@ -17,11 +17,20 @@ const (
 // estimateDrainSample returns the drainPercentile of the ascending offsets at which a slot's packets ended their
 // delays. Senders choose the delays, and a faulty entry can send this exit more packets than all phones do. So the
 // result is bounded by what honest delays and the transit time of this exit's own probes explain.
-func (m *Mixer) estimateDrainSample(offsets []time.Duration) time.Duration {
-	meanDelay := m.getParameters().MeanHopDelay
+func (x *exit) estimateDrainSample(offsets []time.Duration) time.Duration {
+	meanDelay := x.getParameters().MeanHopDelay
 	bound := meanDelay*delayBoundHalves/2 + transitSlackHops*meanDelay
-	if transits := slices.Sorted(slices.Values(m.exit.transits)); len(transits) > 0 {
+	if transits := slices.Sorted(slices.Values(x.transits)); len(transits) > 0 {
 		bound += transits[(len(transits)-1)*3/4] * 5 / 4
 	}
 	return min(offsets[(len(offsets)-1)*drainPercentile/100], bound)
+}
+
+// recordTransit measures what the links and queues added to a cover packet, if it is this exit's own probe.
+func (x *exit) recordTransit(ready time.Time, body []byte) {
+	if p := x.prober.byMarker[[probeMarkerSize]byte(body)]; p != nil {
+		start := x.getBoundary(p.label).Add(p.totalDelay)
+		x.transits = append(x.transits, max(ready.Sub(start), 0))
+		x.transits = x.transits[max(0, len(x.transits)-transitWindow):]
+	}
 }

@@ -36,27 +36,27 @@ type outcomeCounts struct {
 }
 
 // recordOutcome counts a loop or probe without a suspect on its path.
-func (m *Mixer) recordOutcome(isAnswered bool) {
-	counts := &m.loops.outcomes[m.currentSlot%lossWindowSlots]
-	if counts.slot != m.currentSlot {
-		*counts = outcomeCounts{slot: m.currentSlot}
+func (l *loopMonitor) recordOutcome(isAnswered bool) {
+	counts := &l.outcomes[l.currentSlot%lossWindowSlots]
+	if counts.slot != l.currentSlot {
+		*counts = outcomeCounts{slot: l.currentSlot}
 	}
 	counts.totalCount++
 	if !isAnswered {
 		counts.failedCount++
 	}
-	m.updateFailureRatio()
+	l.updateFailureRatio()
 }
 
-func (m *Mixer) updateFailureRatio() {
+func (l *loopMonitor) updateFailureRatio() {
 	var totalCount, failedCount int
-	for _, counts := range m.loops.outcomes {
-		if counts.slot+lossWindowSlots > m.currentSlot {
+	for _, counts := range l.outcomes {
+		if counts.slot+lossWindowSlots > l.currentSlot {
 			totalCount += counts.totalCount
 			failedCount += counts.failedCount
 		}
 	}
-	m.statistics.Loops.FailureRatio = float64(failedCount) / float64(max(totalCount, minLossSamples))
+	l.statistics.Loops.FailureRatio = float64(failedCount) / float64(max(totalCount, minLossSamples))
 }
 
 type pendingLoop struct {
@@ -67,74 +67,76 @@ type pendingLoop struct {
 	hadSuspect bool
 }
 
+// loopMonitor sends this validator's loops, and counts the failures of its loops and probes.
 type loopMonitor struct {
+	*core
 	pending  map[*pendingLoop]struct{}
 	outcomes [lossWindowSlots]outcomeCounts
 	nextLoop time.Time
 }
 
 // advanceLoops sends the loop that is due, expires lost ones and returns the next deadline.
-func (m *Mixer) advanceLoops(now time.Time) time.Time {
-	loops, parameters := &m.loops, m.getParameters()
-	if now.Before(loops.nextLoop) {
-		return loops.nextLoop
+func (l *loopMonitor) advanceLoops(now time.Time) time.Time {
+	parameters := l.getParameters()
+	if now.Before(l.nextLoop) {
+		return l.nextLoop
 	}
-	loops.nextLoop = now.Add(m.random.DrawExponential(parameters.NodeLoopInterval))
-	m.updateFailureRatio()
-	for loop := range loops.pending {
+	l.nextLoop = now.Add(l.random.DrawExponential(parameters.NodeLoopInterval))
+	l.updateFailureRatio()
+	for loop := range l.pending {
 		if now.Sub(loop.lateAfter) > parameters.BlockInterval {
-			m.finishLoop(now, loop, nil)
+			l.finishLoop(now, loop, nil)
 		}
 	}
-	if len(m.state.Keys) == 0 || m.currentSlot <= m.getNewestSlot(m.startedAt) {
-		return loops.nextLoop
+	if len(l.state.Keys) == 0 || l.currentSlot <= l.getNewestSlot(l.startedAt) {
+		return l.nextLoop
 	}
-	m.sendLoop(now)
-	return loops.nextLoop
+	l.sendLoop(now)
+	return l.nextLoop
 }
 
 // drawLoopPath returns the way to the far layer. A middle is its own first hop, and alternates at random
 // between the two other layers.
-func (m *Mixer) drawLoopPath(view *chain.View) [2]chain.ValidatorID {
-	random, layer := m.random.Rand, m.getLayer(m.state.Self)
+func (l *loopMonitor) drawLoopPath(view *chain.View) [2]chain.ValidatorID {
+	random, layer := l.random.Rand, l.getLayer(l.state.Self)
 	if layer == chain.LayerMiddle {
 		farLayer := [...]int{chain.LayerEntry, chain.LayerExit}[random.IntN(2)]
-		return [2]chain.ValidatorID{m.state.Self, view.DrawMix(farLayer, random)}
+		return [2]chain.ValidatorID{l.state.Self, view.DrawMix(farLayer, random)}
 	}
 	farLayer := chain.LayerEntry + chain.LayerExit - layer
 	return [2]chain.ValidatorID{view.DrawMix(chain.LayerMiddle, random), view.DrawMix(farLayer, random)}
 }
 
 // sendLoop injects a loop as if it had arrived from a phone at start.
-func (m *Mixer) sendLoop(start time.Time) {
-	label := onion.Label{Slot: uint32(m.currentSlot)}
-	parameters, view := m.getParameters(), m.state.Directory.GetView()
-	path := m.drawLoopPath(&view)
-	drawn := m.random.DrawDelays(&view, label, path[0], path[1])
-	envelope, err := onion.NewEnvelope(drawn, m.random)
+func (l *loopMonitor) sendLoop(start time.Time) {
+	label := onion.Label{Slot: uint32(l.currentSlot)}
+	parameters, view := l.getParameters(), l.state.Directory.GetView()
+	path := l.drawLoopPath(&view)
+	drawn := l.random.DrawDelays(&view, label, path[0], path[1])
+	envelope, err := onion.NewEnvelope(drawn, l.random)
 	if err != nil { // A member published an unusable key.
-		m.countDrop(dropRoute)
+		l.countDrop(dropRoute)
 		return
 	}
 	duration := drawn.EntryDelay + drawn.Middle.Delay + drawn.Exit.Delay + loopReplyHops*parameters.MeanHopDelay
 	loop := &pendingLoop{path, envelope.GetReplyKeys(), start.Add(duration + loopTransitAllowance),
-		slices.ContainsFunc(path[:], m.suspects.Has)}
+		slices.ContainsFunc(path[:], l.suspects.Has)}
 	packet := envelope.Seal(message.EncodeBody(message.BodyLoop, nil))
-	reason := m.forward(start.Add(drawn.EntryDelay), path[0], &circuit{label: label, loop: loop}, packet)
-	m.countDrop(reason)
+	reason := l.forward(start.Add(drawn.EntryDelay), path[0], &circuit{label: label, loop: loop}, packet)
+	l.countDrop(reason)
 	if reason == "" {
-		m.loops.pending[loop] = struct{}{}
-		m.statistics.Loops.Sent++
+		l.pending[loop] = struct{}{}
+		l.statistics.Loops.Sent++
 	}
 }
 
 // finishLoop ends a pending loop, whose reply may be nil.
-func (m *Mixer) finishLoop(at time.Time, loop *pendingLoop, reply []byte) {
-	if _, isPending := m.loops.pending[loop]; !isPending {
+func (l *loopMonitor) finishLoop(at time.Time, loop *pendingLoop, reply []byte) {
+	if _, isPending := l.pending[loop]; !isPending {
 		return
 	}
-	delete(m.loops.pending, loop)
-	statistics := &m.statistics.Loops
+	delete(l.pending, loop)
+	statistics := &l.statistics.Loops
 	_, isAuthentic := loop.replyKeys.Open(reply)
 	isLate := at.After(loop.lateAfter)
 	if !isAuthentic {
@@ -142,7 +144,7 @@ func (m *Mixer) finishLoop(at time.Time, loop *pendingLoop, reply []byte) {
 	} else if isLate {
 		statistics.Late++
 	}
-	if !loop.hadSuspect && !slices.ContainsFunc(loop.path[:], m.suspects.Has) {
-		m.recordOutcome(isAuthentic && !isLate)
+	if !loop.hadSuspect && !slices.ContainsFunc(loop.path[:], l.suspects.Has) {
+		l.recordOutcome(isAuthentic && !isLate)
 	}
 }

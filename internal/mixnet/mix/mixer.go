@@ -1,20 +1,20 @@
 // Package mix is a validator's part of the mixnet: entry, middle and exit.
 //
-//	phone frame ── entry.go ──────────────┐
-//	                                      ├─ circuit.go: forward after the delay, and remember the way back
-//	packet ─────── unwrap.go ─┬─ outer ───┘
-//	                          └─ inner ───── exit.go: hold until the slot's block is executed, then answer
-//	reply ──────── circuit.go ─┬─ batched ── batch.go: wait for the whole layer, then pass all on at once
-//	                           └─ single ─── pass on after an exponential delay
-//	probe ──────── probe.go: a validator's own payload packet; droppers.go: name the next hops that lose them
+//	phone frame ── entry ──────────────────┐
+//	                                       ├─ circuit.go: forward after the delay, and remember the way back
+//	packet ─────── unwrap.go ─┬─ middle ───┘
+//	                          └─ exit: hold until the slot's block is executed, then answer
+//	reply ──────── batcher: wait for the whole layer, then let the middle or the entry pass on a cohort's replies at once
+//	               or, if it is not batched, pass it on after an exponential delay
+//
+// The Mixer dispatches to those roles, which share a core. Beside them, a prober and a loopMonitor send the validator's
+// own packets, and a certifier collects suspicions.
 //
 // One goroutine does all of this. A delay counts from the packet's arrival, so time in the inbox is not
 // added to it, and no packet leaves early. Requests and answers are opaque bytes.
 package mix
 
 import (
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/gridtimer"
@@ -88,75 +88,33 @@ type ChainState struct {
 	Keys []onion.KeyPair
 }
 
-// inputs is what other goroutines tell the Mixer.
-type inputs struct {
-	state *ChainState
-	// previousProof is that of the block before state's, or has height 0.
-	previousProof chain.BlockProof
-	// executed is the header of the latest valid proposal, and answerExecuted uses the state after it.
-	executed       chain.Header
-	answerExecuted AnswerFunc
-	suspects       chain.Bitmap
-}
-
-// arrival is a frame or a message in the inbox.
-type arrival struct {
-	at      time.Time // local; in the future for a hop from this node to itself
-	from    chain.ValidatorID
-	phone   Phone // nil for a message from a validator
-	content any   // a decoded frame or message; a suspicion.Certificate is complete
-}
-
 // Mixer processes one validator's packets. Its exported methods are safe for concurrent use.
 type Mixer struct {
-	config    Config
-	timer     *gridtimer.Timer
-	startedAt time.Time // local
-	drainTime atomic.Int64
-
-	certifier certifier
-
-	mutex          sync.Mutex
-	inbox          []arrival
-	latest         inputs
-	quotas         *quotas
-	peerCounts     [chain.MaxValidators]messageCounts // in this slot
-	requests       []heldRequest
-	drops          map[string]uint64
-	published      Statistics
-	isLosingProbes bool
-	spread         spreadController
-	usedSlots      UsedSlots // Only the goroutine of Run assigns it.
-
-	// The fields below belong to the goroutine of Run.
-	inputs
-	limits *quotas
-	random *route.Source
-	slots  map[uint64]*slotState
-	// knownRoster and this mix's layer in it are those of the last call of advance.
-	knownRoster *chain.Roster
-	layer       int
-	// lastBatchSize is the number of replies in the last released batch.
-	lastBatchSize  int
-	currentSlot    uint64
-	statistics     Statistics
-	entry          entry
-	exit           exit
-	loops          loopMonitor
-	prober         prober
-	bundleRecords  chain.ValidatorTable[bundleRecord]
-	concentrations chain.ValidatorTable[concentration]
+	*core
+	entry     *entry
+	middle    *middle
+	exit      *exit
+	batcher   *batcher
+	prober    *prober
+	loops     *loopMonitor
+	certifier *certifier
 }
 
 // New returns a Mixer. Call SetChainState, then Run.
 func New(config Config) *Mixer {
-	return &Mixer{
+	shared := &core{
 		config: config, timer: gridtimer.New(), startedAt: time.Now(), drops: make(map[string]uint64),
-		random: route.NewSource(), slots: make(map[uint64]*slotState),
-		usedSlots: config.UsedSlots,
-		entry:     entry{phones: make(map[Phone]*phoneState)},
-		loops:     loopMonitor{pending: make(map[*pendingLoop]struct{})},
+		random: route.NewSource(), slots: make(map[uint64]*slotState), usedSlots: config.UsedSlots,
 	}
+	m := &Mixer{core: shared}
+	m.certifier = &certifier{core: shared, handleOwnMessage: m.HandleMessage}
+	m.loops = &loopMonitor{core: shared, pending: make(map[*pendingLoop]struct{})}
+	m.prober = &prober{core: shared, loops: m.loops}
+	m.batcher = &batcher{core: shared, prober: m.prober}
+	m.entry = &entry{core: shared, batcher: m.batcher, phones: make(map[Phone]*phoneState)}
+	m.middle = &middle{core: shared, batcher: m.batcher}
+	m.exit = &exit{core: shared, prober: m.prober}
+	return m
 }
 
 // Run processes packets until Stop is called.
@@ -211,9 +169,9 @@ func (m *Mixer) HandleMessage(from chain.ValidatorID, data []byte) {
 	}
 	switch content := content.(type) {
 	case suspicion.Certificate:
-		go m.collectStatement(from, content)
+		go m.certifier.collectStatement(from, content)
 	case suspicion.Request:
-		go m.sendStatement(from, content)
+		go m.certifier.sendStatement(from, content)
 	default:
 		m.enqueue(arrival{at: time.Now(), from: from, content: content})
 	}
@@ -229,22 +187,6 @@ func (m *Mixer) HandleFrame(phone Phone, frame []byte) {
 	m.enqueue(arrival{at: time.Now(), phone: phone, content: uplink})
 }
 
-func (m *Mixer) enqueue(item arrival) {
-	m.mutex.Lock()
-	size := len(m.inbox)
-	if size < maxInboxSize {
-		m.inbox = append(m.inbox, item)
-	}
-	m.mutex.Unlock()
-	switch size {
-	case 0:
-		now := time.Now()
-		m.timer.Schedule(now, now.Add(unwrapWindow))
-	case maxInboxSize:
-		m.countDrop(dropInboxFull)
-	}
-}
-
 // advance does everything that is due and returns the next deadline.
 func (m *Mixer) advance(now time.Time) time.Time {
 	m.mutex.Lock()
@@ -256,9 +198,9 @@ func (m *Mixer) advance(now time.Time) time.Time {
 	m.applyLayerChange()
 	m.markReplacedMembers()
 	m.dispatchArrivals(now, arrivals)
-	m.announceResumption(now)
+	m.entry.announceResumption(now)
 	for _, step := range [...]func(time.Time) time.Time{
-		m.advanceExit, m.advanceBatches, m.advanceDownlink, m.advanceLoops, m.advanceProbes,
+		m.advanceExit, m.advanceBatches, m.entry.advanceDownlink, m.loops.advanceLoops, m.prober.advanceProbes,
 	} {
 		deadline = gridtimer.Earliest(deadline, step(now))
 	}
@@ -269,46 +211,111 @@ func (m *Mixer) advance(now time.Time) time.Time {
 	return deadline
 }
 
+// advanceExit returns the next deadline. Under the Poisson schedule, the beacon leaves when the slot settles.
+func (m *Mixer) advanceExit(now time.Time) time.Time {
+	hasJustSettled, deadline := m.exit.settleSlot(now)
+	if hasJustSettled && !HoldsReplies(m.config.Genesis) {
+		m.entry.sendSlotFrames(m.entry.beginSlotFrames())
+	}
+	return deadline
+}
+
+func (m *Mixer) advanceBatches(now time.Time) time.Time {
+	switch {
+	case !HoldsReplies(m.config.Genesis):
+	case m.layer == chain.LayerEntry:
+		return m.batcher.releaseDueBatches(now, m.entry)
+	case m.layer == chain.LayerMiddle:
+		return m.batcher.releaseDueBatches(now, m.middle)
+	}
+	return time.Time{}
+}
+
 func (m *Mixer) dispatchArrivals(now time.Time, arrivals []arrival) {
 	var packets []*arrivedPacket
 	for _, item := range arrivals {
 		switch content := item.content.(type) {
 		case message.Uplink:
-			m.countDrop(m.handleUplink(item.at, item.phone, content))
+			m.countDrop(m.entry.handleUplink(item.at, item.phone, content))
 		case message.Packet:
 			layer := content.GetLayer()
 			packets = append(packets, &arrivedPacket{at: item.at, from: item.from, Layer: layer})
 		case message.Replies:
 			m.handleReplies(item.at, item.from, content)
 		case message.ReleaseRequest:
-			m.handleReleaseRequest(item.from, content)
+			m.middle.handleReleaseRequest(item.from, content)
 		case message.Probe:
-			m.countDrop(m.relayProbe(item.at, item.from, content))
+			m.countDrop(m.entry.relayProbe(item.at, item.from, content))
 		case suspicion.Certificate:
-			m.announceSuspicion(&content)
+			m.entry.announceSuspicion(&content)
 		}
 	}
 	m.unwrapPackets(now, packets)
 }
 
-func (m *Mixer) getRoster() *chain.Roster         { return m.state.Directory.Roster }
-func (m *Mixer) getParameters() *chain.Parameters { return m.getRoster().Parameters }
-
-// listMixes returns the live members that phones may route through, also if a certificate names this mix's suspects.
-func (m *Mixer) listMixes() chain.Bitmap {
-	roster, live := m.getRoster(), m.state.Directory.Live
-	return roster.SelectMixes(live).Union(roster.SelectMixes(live.Subtract(m.suspects)))
-}
-
-// getLayer returns the layer of member id, or 0 if there is none.
-func (m *Mixer) getLayer(id chain.ValidatorID) int {
-	if !m.getRoster().Has(id) {
-		return 0
+func (m *Mixer) handleReplies(at time.Time, from chain.ValidatorID, replies message.Replies) {
+	state, isBatched := m.slots[uint64(replies.Label.Slot)], replies.Label.IsBatched
+	if state == nil {
+		for range replies.Items {
+			m.countDrop(dropLateReply)
+		}
+		return
 	}
-	return int(m.getRoster().Members[id].Layer)
+	for _, item := range replies.Items {
+		key := circuitKey{from, item.CircuitID}
+		switch upstream := state.circuits[key]; {
+		case upstream == nil && isBatched && state.getBatch(replies.Label.Cohort).isReleased:
+			m.countDrop(dropLateReply)
+		case upstream == nil || upstream == answered || upstream.label.IsBatched != isBatched:
+			m.countDrop(dropUnknownCircuit)
+		case isBatched:
+			upstream.reply = item.Data
+		default:
+			state.circuits[key] = answered
+			m.returnReply(at, upstream, item.Data)
+		}
+	}
+	if isBatched {
+		m.batcher.recordBundleMessage(at, state, from, replies)
+	}
 }
 
-// getSlotStart returns a local time.
-func (m *Mixer) getSlotStart(slot uint64) time.Time {
-	return m.config.Clock.ToLocal(m.config.Genesis.GetSlotStart(slot))
+// returnReply passes on a reply that is not batched.
+func (m *Mixer) returnReply(at time.Time, upstream *circuit, reply []byte) {
+	switch {
+	case upstream.loop != nil:
+		m.loops.finishLoop(at, upstream.loop, reply)
+	case upstream.probe != nil:
+		upstream.probe.finish(reply)
+	case upstream.phone != nil:
+		m.entry.queueDelayedFrame(m.drawDeparture(at), upstream.phone.phone, message.Downlink{Reply: reply, Tag: upstream.tag}.Encode())
+	default:
+		upstream.key.Mask(reply)
+		m.sendSingleReply(at, upstream, reply)
+	}
+}
+
+// startSlot does the bookkeeping of a slot boundary once it has passed, and returns the next boundary.
+func (m *Mixer) startSlot(now time.Time) time.Time {
+	slot := m.config.Genesis.GetSlot(m.config.Clock.ToNetwork(now))
+	if slot != m.currentSlot {
+		if slot != m.currentSlot+1 || m.settledSlot > slot { // Start-up, a pause or a step of network time.
+			m.settledSlot = max(slot, 1) - 1
+		}
+		m.currentSlot = slot
+		m.getSlotState(slot)
+		isMixing := len(m.state.Keys) > 0 && m.config.Clock.IsSynchronized() && slot > m.getNewestSlot(m.startedAt.Add(m.getParameters().GetCohortSpan()))
+		m.statistics.IsRepeatingSlots = isMixing && !m.claimSlot(m.state.Keys[0].Public, slot)
+		// One slot beyond the window is kept, so that a small correction of the clock admits no replay.
+		for known := range m.slots {
+			if known+pastSlotCount+1 < slot || known > slot+2 {
+				delete(m.slots, known)
+			}
+		}
+		m.statistics.QueueDepth = len(m.exit.deliveries) + m.entry.departures.Len() + len(m.entry.paced)
+		m.mutex.Lock()
+		clear(m.peerCounts[:])
+		m.mutex.Unlock()
+	}
+	return m.getSlotStart(slot + 1)
 }

@@ -1,6 +1,8 @@
 package mix
 
-import "github.com/bilvana/mixledger/internal/chain"
+import (
+	"github.com/bilvana/mixledger/internal/chain"
+)
 
 // A block can change the roster at any time in a slot, while a mix holds packets and replies.
 
@@ -13,11 +15,13 @@ func (m *Mixer) applyLayerChange() {
 	}
 	m.layer = layer
 	for _, state := range m.slots {
-		state.clearBatchedCircuits()
-		state.batch.expected = chain.Bitmap{}
+		for _, batch := range state.batches {
+			state.removeCircuits(batch)
+			batch.expected = chain.Bitmap{}
+		}
 	}
-	m.exit.drainTime, m.statistics.DrainTime = 0, 0
-	m.drainTime.Store(0)
+	m.exit.averageDrainTime, m.statistics.DrainTime = 0, 0
+	m.exit.drainTime.Store(0)
 }
 
 // markReplacedMembers marks the IDs that have lost their holder, in every slot for which it could have sent packets, and
@@ -32,7 +36,8 @@ func (m *Mixer) markReplacedMembers() {
 		if roster.Has(id) && roster.Members[id].LinkKey == previous.Members[id].LinkKey {
 			continue
 		}
-		*m.concentrations.Get(id), *m.bundleRecords.Get(id) = concentration{}, bundleRecord{}
+		*m.middle.concentrations.Get(id) = concentration{}
+		m.batcher.clearRecords(id)
 		m.getSlotState(m.currentSlot + 1)
 		for _, state := range m.slots {
 			state.replaced.Set(id)
@@ -41,7 +46,7 @@ func (m *Mixer) markReplacedMembers() {
 }
 
 // isReplaced reports whether the replies of slot for id could reach a validator that has not sent their packets.
-func (m *Mixer) isReplaced(id chain.ValidatorID, slot uint32) bool {
-	state := m.slots[uint64(slot)]
+func (c *core) isReplaced(id chain.ValidatorID, slot uint32) bool {
+	state := c.slots[uint64(slot)]
 	return state != nil && state.replaced.Has(id)
 }

@@ -45,11 +45,11 @@ func TestNewHolderOfAnIDHasNoCongestionMark(t *testing.T) {
 		network := startNetwork(t, 6, chain.ScheduleSlotted, nil)
 		network.advanceTo(2*slotLength + time.Second)
 		synctest.Wait()
-		middle := network.getMixer(middleID)
+		mixer := network.getMixer(middleID)
 		for range maxAllowance {
-			middle.recordPairCount(entryID, math.MaxInt32)
+			mixer.middle.recordPairCount(entryID, math.MaxInt32)
 		}
-		if !middle.recordPairCount(entryID, math.MaxInt32) {
+		if !mixer.middle.recordPairCount(entryID, math.MaxInt32) {
 			t.Fatal("the entry is not marked after exceeding maxAllowance")
 		}
 		network.setMembers(middleID, func(members []chain.Member) {
@@ -58,10 +58,10 @@ func TestNewHolderOfAnIDHasNoCongestionMark(t *testing.T) {
 		})
 		network.advanceTo(5*slotLength + time.Second)
 		synctest.Wait()
-		if name := middle.getRoster().Members[entryID].Name; name != "replacement" {
+		if name := mixer.getRoster().Members[entryID].Name; name != "replacement" {
 			t.Fatalf("the holder of entryID is %q, expected the replacement", name)
 		}
-		if middle.recordPairCount(entryID, 1) {
+		if mixer.middle.recordPairCount(entryID, 1) {
 			t.Error("the new holder of entryID is marked at its first packet")
 		}
 	})

@@ -1,6 +1,10 @@
 package mix
 
-import "time"
+import (
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+)
 
 // A busy entry tells its phones to spread their payload packets, so that they arrive no faster than it acknowledges
 // them. It is too slow if many wait in its socket. See journal/entry-datagrams.md.
@@ -24,10 +28,10 @@ type spreadController struct {
 }
 
 // update is called once per slot, with the result of Config.CountDelayedFrames.
-func (c *spreadController) update(phoneCount int, delayedTotal uint64, interval time.Duration) {
+func (c *spreadController) update(phoneCount int, delayedTotal uint64, parameters *chain.Parameters) {
 	delayedCount := int(delayedTotal - c.delayedTotal)
 	// A value from a slot with fewer phones could otherwise keep the spread at its maximum through many decays.
-	maxPerPhone := interval * (maxLeadSpread + 1) / 100 / time.Duration(max(phoneCount-unspreadPhoneCount, 1))
+	maxPerPhone := (parameters.GetCohortSpan() + parameters.BlockInterval*(maxLeadSpread+1)/100) / time.Duration(max(phoneCount-unspreadPhoneCount, 1))
 	c.delayedTotal, c.perPhone = delayedTotal, max(min(c.perPhone, maxPerPhone), minSpreadPerPhone)
 	switch {
 	case phoneCount <= unspreadPhoneCount:
@@ -36,30 +40,34 @@ func (c *spreadController) update(phoneCount int, delayedTotal uint64, interval 
 		c.perPhone -= c.perPhone * idleDecayPercent / 100
 	case 100*delayedCount < lowDelayedPercent*phoneCount:
 		c.perPhone -= c.perPhone * spreadDecayPercent / 100
-	case 100*delayedCount > highDelayedPercent*phoneCount && c.getLeadSpread(phoneCount, interval) < maxLeadSpread:
+	case 100*delayedCount > highDelayedPercent*phoneCount && c.getLeadSpread(phoneCount, parameters) < maxLeadSpread:
 		c.perPhone += c.perPhone * spreadGrowthPercent / 100
 	}
 }
 
-// getLeadSpread returns message.Downlink.LeadSpread for phoneCount phones and slots of length interval.
-func (c *spreadController) getLeadSpread(phoneCount int, interval time.Duration) uint8 {
+// getLeadSpread returns message.Downlink.LeadSpread for phoneCount phones. Cohorts already spread them over their
+// span, but a spread above 0 also tells the phones that the entry is busy.
+func (c *spreadController) getLeadSpread(phoneCount int, parameters *chain.Parameters) uint8 {
 	spread := time.Duration(max(0, phoneCount-unspreadPhoneCount)) * max(c.perPhone, minSpreadPerPhone)
-	return uint8(min(100*spread/interval, maxLeadSpread))
+	spread = max(spread-parameters.GetCohortSpan(), min(spread, parameters.BlockInterval/100))
+	return uint8(min(100*spread/parameters.BlockInterval, maxLeadSpread))
 }
 
 // GetLeadSpread returns message.Downlink.LeadSpread for phoneCount phones.
-func (m *Mixer) GetLeadSpread(phoneCount int) uint8 {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.spread.getLeadSpread(phoneCount, m.config.Genesis.Parameters.BlockInterval)
+func (m *Mixer) GetLeadSpread(phoneCount int) uint8 { return m.entry.getLeadSpread(phoneCount) }
+
+func (e *entry) getLeadSpread(phoneCount int) uint8 {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.spread.getLeadSpread(phoneCount, e.latest.state.Directory.Roster.Parameters)
 }
 
-func (m *Mixer) updateLeadSpread(phoneCount int) {
-	if m.config.CountDelayedFrames == nil {
+func (e *entry) updateLeadSpread(phoneCount int) {
+	if e.config.CountDelayedFrames == nil {
 		return
 	}
-	delayedTotal := m.config.CountDelayedFrames()
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.spread.update(phoneCount, delayedTotal, m.config.Genesis.Parameters.BlockInterval)
+	delayedTotal := e.config.CountDelayedFrames()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.spread.update(phoneCount, delayedTotal, e.getParameters())
 }

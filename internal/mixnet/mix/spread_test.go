@@ -2,11 +2,13 @@ package mix
 
 import (
 	"testing"
-	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
 )
 
 func TestLeadSpreadFollowsTheShareOfDelayedFrames(t *testing.T) {
-	const interval, busyCount, minSpread = 10 * time.Second, 6000, 11
+	const busyCount, minSpread = 6000, 11
+	parameters := new(chain.GetDefaultParameters(""))
 	var controller spreadController
 	var delayedTotal uint64
 	for _, step := range []struct {
@@ -26,9 +28,9 @@ func TestLeadSpreadFollowsTheShareOfDelayedFrames(t *testing.T) {
 	} {
 		for range step.slotCount {
 			delayedTotal += uint64(step.delayedCount)
-			controller.update(step.phoneCount, delayedTotal, interval)
+			controller.update(step.phoneCount, delayedTotal, parameters)
 		}
-		if spread := controller.getLeadSpread(step.phoneCount, interval); spread != step.expectedSpread {
+		if spread := controller.getLeadSpread(step.phoneCount, parameters); spread != step.expectedSpread {
 			t.Fatalf("the spread is %d after %+v", spread, step)
 		}
 	}

@@ -24,6 +24,7 @@ const (
 	dropSlotRepeated      dropReason = "slot_repeated"
 	dropReplay            dropReason = "replay"
 	dropRoute             dropReason = "invalid_route"
+	dropCohort            dropReason = "wrong_cohort"
 	dropLateFrame         dropReason = "late_frame"
 	dropExcessPayload     dropReason = "excess_payload_in_slot"
 	dropLateReply         dropReason = "late_reply"
@@ -43,6 +44,8 @@ type Statistics struct {
 	ReplyFrames   uint64 `json:"reply_frames"`  // slotted reply frames, dummies included
 	DummyReplies  uint64 `json:"dummy_replies"` // for a forwarded packet whose reply missed the batch
 	QueueDepth    int    `json:"queue_depth"`   // packets held at the start of the slot
+	// QuietHourPhones is an entry's number of phones in the quietest hour of the last day.
+	QuietHourPhones int `json:"quiet_hour_phones,omitempty"`
 	// Droppers lose this mix's probes.
 	Droppers []chain.ValidatorID `json:"bypassed_mixes,omitempty"`
 	// IsLosingProbes means that this entry loses its probes on all paths, and tells its phones to leave.
@@ -67,6 +70,9 @@ type ReleaseTimes struct {
 	Exit   time.Duration `json:"exit_ns"`
 	Middle time.Duration `json:"middle_ns"`
 	Entry  time.Duration `json:"entry_ns"`
+	// FirstFrame and LastFrame are when an entry began and finished sending its phones their frames.
+	FirstFrame time.Duration `json:"first_frame_ns"`
+	LastFrame  time.Duration `json:"last_frame_ns"`
 }
 
 // GetStatistics returns the totals.
@@ -79,11 +85,11 @@ func (m *Mixer) GetStatistics() Statistics {
 }
 
 // countDrop ignores the empty reason.
-func (m *Mixer) countDrop(reason dropReason) {
+func (c *core) countDrop(reason dropReason) {
 	if reason == "" {
 		return
 	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.drops[string(reason)]++
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.drops[string(reason)]++
 }

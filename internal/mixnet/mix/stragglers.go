@@ -47,39 +47,37 @@ type bundleRecord struct {
 }
 
 // isDelivering is the local answer to whether a packet for id would get through.
-func (m *Mixer) isDelivering(id chain.ValidatorID) bool {
-	return m.state.Directory.Live.Has(id) && !m.suspects.Has(id) && !m.bundleRecords.Get(id).hasMissed
+func (b *batcher) isDelivering(batch *replyBatch, id chain.ValidatorID) bool {
+	return b.state.Directory.Live.Has(id) && !b.suspects.Has(id) && !b.getRecord(batch, id).hasMissed
 }
 
 // getStragglerDeadline returns when to stop waiting for pending, or zero if only the batch's timeout applies.
-func (m *Mixer) getStragglerDeadline(
-	now time.Time, slot uint64, batch *replyBatch, pending chain.Bitmap,
-) (deadline time.Time) {
+func (b *batcher) getStragglerDeadline(now time.Time, batch *replyBatch, pending chain.Bitmap) (deadline time.Time) {
 	// If the punctual bundles answer no probe, the stragglers may be the only honest mixes.
-	if m.prober.hasLostAll {
+	if b.prober.hasLostAll {
 		return time.Time{}
 	}
 	if batch.stragglersSince.IsZero() {
 		pendingCount := 0
 		for id := range pending.All() {
-			if m.isDelivering(id) {
+			if b.isDelivering(batch, id) {
 				pendingCount++
 			}
 		}
 		if pendingCount > max(1, batch.expected.Count()/stragglerDivisor) {
 			return time.Time{}
 		}
-		batch.stragglersSince, batch.stragglers = now, pending
-		m.requestReleases(now, slot, pending)
+		batch.stragglersSince, batch.stragglers, batch.nextPingAt = now, pending, now.Add(pingInterval/2)
+		b.requestReleases(now, batch)
 	}
 	for id := range pending.All() {
-		record := m.bundleRecords.Get(id)
-		wait := m.getBatchTimeout() - record.debt
+		record := b.getRecord(batch, id)
+		wait := b.getBatchTimeout() - record.debt
 		if record.hasMissed {
-			wait = m.computeAllowance(id, missedAllowancePercent)
+			wait = b.computeAllowance(id, missedAllowancePercent)
 		}
-		if m.isLoneAndUnheard(batch, id) {
-			wait = min(wait, m.getParameters().BlockInterval/unheardWaitDivisor+m.getReplyDrain()-m.getParameters().ReplyDrain)
+		if b.isLoneAndUnheard(batch, id) {
+			wait = min(wait, b.getParameters().BlockInterval/unheardWaitDivisor+b.getReplyDrain()-b.getParameters().ReplyDrain)
 		}
 		deadline = gridtimer.Latest(deadline, batch.stragglersSince.Add(wait))
 	}
@@ -87,114 +85,84 @@ func (m *Mixer) getStragglerDeadline(
 }
 
 // isLoneAndUnheard reports whether straggler id has answered no ping, and may be the only operator to have failed.
-func (m *Mixer) isLoneAndUnheard(batch *replyBatch, id chain.ValidatorID) bool {
-	isLone := batch.stragglers.Count() <= max(1, len(m.getRoster().Layer(m.getLayer(id)))/stragglerDivisor)
-	return m.config.Links != nil && isLone && m.config.Links.GetLastHeard(id).Before(batch.stragglersSince)
+func (b *batcher) isLoneAndUnheard(batch *replyBatch, id chain.ValidatorID) bool {
+	isLone := batch.stragglers.Count() <= max(1, len(b.getRoster().Layer(b.layer+1))/stragglerDivisor)
+	return b.config.Links != nil && isLone && b.config.Links.GetLastHeard(id).Before(batch.stragglersSince)
 }
 
 // pingStragglers pings those for which isLoneAndUnheard holds, and returns when to call it again, or zero.
-func (m *Mixer) pingStragglers(now time.Time, batch *replyBatch) time.Time {
+func (b *batcher) pingStragglers(now time.Time, batch *replyBatch) time.Time {
 	if now.Before(batch.nextPingAt) {
 		return batch.nextPingAt
 	}
 	batch.nextPingAt = time.Time{}
 	for id := range batch.stragglers.Subtract(batch.complete).All() {
-		if m.isLoneAndUnheard(batch, id) {
-			m.config.Links.Ping(id)
+		if b.isLoneAndUnheard(batch, id) {
+			b.config.Links.Ping(id)
 			batch.nextPingAt = now.Add(pingInterval)
 		}
 	}
 	return batch.nextPingAt
 }
 
-func (m *Mixer) requestReleases(now time.Time, slot uint64, stragglers chain.Bitmap) {
-	for id := range stragglers.All() {
-		isInDebt := m.bundleRecords.Get(id).debt > m.getReplyDrain()*releaseRequestPercent/100
-		if isInDebt && m.getLayer(id) == chain.LayerMiddle {
-			m.sendAt(now, id, message.ReleaseRequest{Slot: uint32(slot)})
+func (b *batcher) requestReleases(now time.Time, batch *replyBatch) {
+	for id := range batch.stragglers.All() {
+		isInDebt := b.getRecord(batch, id).debt > b.getReplyDrain()*releaseRequestPercent/100
+		if isInDebt && b.getLayer(id) == chain.LayerMiddle {
+			b.sendAt(now, id, message.ReleaseRequest{Slot: batch.label.Slot, Cohort: batch.label.Cohort})
 		}
 	}
 }
 
 // requestOverdueReleases makes an entry ask all pending middles once, a third of its timeout before the end. It returns
 // when that is due, or zero.
-func (m *Mixer) requestOverdueReleases(now time.Time, slot uint64, batch *replyBatch) time.Time {
-	if m.layer != chain.LayerEntry || batch.timeoutAt.IsZero() || batch.hasRequestedAll {
+func (b *batcher) requestOverdueReleases(now time.Time, batch *replyBatch) time.Time {
+	if batch.timeoutAt.IsZero() || batch.hasRequestedAll {
 		return time.Time{}
 	}
-	if requestAt := batch.timeoutAt.Add(-m.getBatchTimeout() / 3); now.Before(requestAt) {
+	if requestAt := batch.timeoutAt.Add(-b.getBatchTimeout() / 3); now.Before(requestAt) {
 		return requestAt
 	}
 	batch.hasRequestedAll = true
-	for id := range m.listPending(batch).All() {
-		m.sendAt(now, id, message.ReleaseRequest{Slot: uint32(slot)})
+	for id := range b.listPending(batch).All() {
+		b.sendAt(now, id, message.ReleaseRequest{Slot: batch.label.Slot, Cohort: batch.label.Cohort})
 	}
-	return time.Time{}
-}
-
-func (m *Mixer) handleReleaseRequest(from chain.ValidatorID, request message.ReleaseRequest) {
-	if state := m.slots[uint64(request.Slot)]; state != nil && m.getLayer(m.state.Self) == chain.LayerMiddle {
-		state.batch.releaseRequesters.Set(from)
-	}
-}
-
-// serveRequesters sends the entries that have asked this middle their bundles, within its allowance at them. At the
-// latest that is one timeout after its execution, since most exits can withhold theirs. Honest exits may also be that late, so the other entries' replies stay in the batch.
-// It returns when that is due, or zero.
-func (m *Mixer) serveRequesters(now time.Time, slot uint64, batch *replyBatch) time.Time {
-	entries := m.getRoster().GetLayerSet(chain.LayerEntry)
-	requesters := batch.releaseRequesters.Intersect(entries).Subtract(batch.servedRequesters)
-	if m.layer != chain.LayerMiddle || requesters == (chain.Bitmap{}) || batch.executedAt.IsZero() {
-		return time.Time{}
-	}
-	if dueAt := gridtimer.Earliest(batch.executedAt.Add(m.getBatchTimeout()), m.getRequestedWaitEnd(batch)); now.Before(dueAt) {
-		return dueAt
-	}
-	var circuits []*circuit
-	for _, upstream := range batch.circuits {
-		if upstream.probe == nil && requesters.Has(upstream.previous) {
-			circuits = append(circuits, upstream)
-		}
-	}
-	batch.servedRequesters = batch.servedRequesters.Union(requesters)
-	m.maskReplies(circuits)
-	m.sendBundles(slot, circuits, requesters)
 	return time.Time{}
 }
 
 // getRequestedReleaseTime returns zero unless most of the entries in use have asked this middle to release, and half of
 // its bundles have arrived. Those senders can all be faulty, so the wait starts only once this mix has the block, or
 // they hold a third of the stake.
-func (m *Mixer) getRequestedReleaseTime(batch *replyBatch) time.Time {
+func (b *batcher) getRequestedReleaseTime(batch *replyBatch) time.Time {
 	if batch.releaseRequesters == (chain.Bitmap{}) {
 		return time.Time{}
 	}
-	entries := m.selectRouted(chain.LayerEntry, m.listMixes())
+	entries := b.selectRouted(chain.LayerEntry, b.listMixes())
 	if 2*entries.Intersect(batch.releaseRequesters).Count() <= entries.Count() {
 		return time.Time{}
 	}
-	return m.getRequestedWaitEnd(batch)
+	return b.getRequestedWaitEnd(batch)
 }
 
 // getRequestedWaitEnd returns when this middle stops waiting for exits on behalf of the entries that have asked, or zero.
-func (m *Mixer) getRequestedWaitEnd(batch *replyBatch) time.Time {
+func (b *batcher) getRequestedWaitEnd(batch *replyBatch) time.Time {
 	if batch.halfCompleteAt.IsZero() {
 		return time.Time{}
 	}
 	startAt := batch.dueAt
-	if honestAt := m.findHonestSenderTime(batch); !honestAt.IsZero() {
+	if honestAt := b.findHonestSenderTime(batch); !honestAt.IsZero() {
 		startAt = gridtimer.Earliest(startAt, gridtimer.Latest(honestAt, batch.halfCompleteAt))
 	}
 	if startAt.IsZero() {
 		return time.Time{}
 	}
-	return startAt.Add(m.getReplyDrain() * requestedWaitPercent / 100)
+	return startAt.Add(b.getReplyDrain() * requestedWaitPercent / 100)
 }
 
 // findHonestSenderTime returns the arrival of the bundle that brings the senders of release requests and bundles to a
 // third of the stake, or zero.
-func (m *Mixer) findHonestSenderTime(batch *replyBatch) time.Time {
-	roster, senders := m.getRoster(), batch.releaseRequesters
+func (b *batcher) findHonestSenderTime(batch *replyBatch) time.Time {
+	roster, senders := b.getRoster(), batch.releaseRequesters
 	for _, bundle := range batch.arrivals {
 		senders.Set(bundle.from)
 		if roster.IncludesHonest(roster.SumStake(senders)) {
@@ -205,37 +173,37 @@ func (m *Mixer) findHonestSenderTime(batch *replyBatch) time.Time {
 }
 
 // computeAllowance returns drainPercent of the reply drain, or more for a distant mix whose round trip does not exclude it.
-func (m *Mixer) computeAllowance(id chain.ValidatorID, drainPercent time.Duration) time.Duration {
-	allowance := m.getReplyDrain() * drainPercent / 100
-	if m.config.Links == nil {
+func (b *batcher) computeAllowance(id chain.ValidatorID, drainPercent time.Duration) time.Duration {
+	allowance := b.getReplyDrain() * drainPercent / 100
+	if b.config.Links == nil {
 		return allowance
 	}
-	roundTrip := min(m.config.Links.GetRTT(id), peerwatch.MaxRoundTrip)
-	return min(max(allowance, roundTrip*roundTripAllowancePercent/100), m.getBatchTimeout())
+	roundTrip := min(b.config.Links.GetRTT(id), peerwatch.MaxRoundTrip)
+	return min(max(allowance, roundTrip*roundTripAllowancePercent/100), b.getBatchTimeout())
 }
 
 // chargeWait ends the wait for the bundle of id.
-func (m *Mixer) chargeWait(now time.Time, batch *replyBatch, id chain.ValidatorID) {
-	record, allowance := m.bundleRecords.Get(id), m.computeAllowance(id, stragglerAllowancePercent)
+func (b *batcher) chargeWait(now time.Time, batch *replyBatch, id chain.ValidatorID) {
+	record, allowance := b.getRecord(batch, id), b.computeAllowance(id, stragglerAllowancePercent)
 	if batch.stragglers.Has(id) {
 		record.debt += now.Sub(batch.stragglersSince)
 	}
-	record.debt = min(max(record.debt-allowance, 0), m.getBatchTimeout()-allowance)
+	record.debt = min(max(record.debt-allowance, 0), b.getBatchTimeout()-allowance)
 }
 
 // getBatchTimeout counts from when half of the bundles have arrived, so it holds at any load. An entry's is longer,
 // since it includes a middle's.
-func (m *Mixer) getBatchTimeout() time.Duration {
-	timeout := m.getReplyDrain()
-	if m.getLayer(m.state.Self) == chain.LayerEntry {
+func (b *batcher) getBatchTimeout() time.Duration {
+	timeout := b.getReplyDrain()
+	if b.getLayer(b.state.Self) == chain.LayerEntry {
 		return timeout + timeout/2
 	}
 	return timeout
 }
 
-// getReplyDrain lengthens ReplyDrain once a batch takes a noticeable time to upload. The blocks are then large too, and
+// getReplyDrain lengthens ReplyDrain once a slot's replies take a noticeable time to upload. The blocks are then large too, and
 // honest exits differ by a second in when they have executed one.
-func (m *Mixer) getReplyDrain() time.Duration {
-	drain := m.getParameters().ReplyDrain
-	return drain + 2*max(0, m.computeUplinkTime(m.lastBatchSize*message.ReplySize)-drain/6)
+func (b *batcher) getReplyDrain() time.Duration {
+	drain := b.getParameters().ReplyDrain
+	return drain + 2*max(0, b.computeUplinkTime(b.lastReplyCount*message.ReplySize)-drain/6)
 }

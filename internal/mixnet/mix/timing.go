@@ -4,18 +4,19 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/mixnet/onion"
 )
 
 // The functions in this file are the only differences between the two schedules inside a validator.
 // They take and return network times. The privacy audit calls them too.
 
-// GetEntryDeparture returns when the entry forwards a phone's payload packet for slot. Under the slotted
+// GetEntryDeparture returns when the entry forwards a phone's payload packet with label. Under the slotted
 // schedule the result does not depend on arrival, and a packet that arrives after it is dropped.
-func GetEntryDeparture(genesis *chain.Genesis, slot uint64, arrival time.Time, delay time.Duration) (departure time.Time, inTime bool) {
+func GetEntryDeparture(genesis *chain.Genesis, label onion.Label, arrival time.Time, delay time.Duration) (departure time.Time, inTime bool) {
 	if genesis.Parameters.Schedule != chain.ScheduleSlotted {
 		return arrival.Add(delay), true
 	}
-	departure = genesis.GetSlotStart(slot).Add(delay)
+	departure = genesis.GetSlotStart(uint64(label.Slot)).Add(delay - label.Cohort.GetOffset(genesis.Parameters.BlockInterval))
 	return departure, !arrival.After(departure)
 }
 

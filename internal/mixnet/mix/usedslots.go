@@ -42,20 +42,20 @@ func (u UsedSlots) addSlot(mixKey chain.Key, slot uint64, currentKeys []onion.Ke
 }
 
 // claimSlot reports whether the slot's state has every tag that was ever admitted under mixKey, and records its use.
-func (m *Mixer) claimSlot(mixKey chain.Key, slot uint64) bool {
-	state := m.getSlotState(slot)
+func (c *core) claimSlot(mixKey chain.Key, slot uint64) bool {
+	state := c.getSlotState(slot)
 	if slices.Contains(state.usedKeys, mixKey) {
 		return true
 	}
-	if m.usedSlots.contains(mixKey, slot) {
+	if c.usedSlots.contains(mixKey, slot) {
 		return false
 	}
 	state.usedKeys = append(state.usedKeys, mixKey)
-	m.mutex.Lock()
-	m.usedSlots = m.usedSlots.addSlot(mixKey, slot, m.state.Keys)
-	m.mutex.Unlock()
-	if m.config.OnUsedSlotsChange != nil {
-		m.config.OnUsedSlotsChange()
+	c.mutex.Lock()
+	c.usedSlots = c.usedSlots.addSlot(mixKey, slot, c.state.Keys)
+	c.mutex.Unlock()
+	if c.config.OnUsedSlotsChange != nil {
+		c.config.OnUsedSlotsChange()
 	}
 	return true
 }

@@ -136,7 +136,7 @@ func (c *Connection) recordSlotFrame(now time.Time, source *session, tag uint8) 
 	if tag != 0 {
 		source.refusedCount, source.unacknowledgedCount = 0, 0
 	} else if c.schedule.lastSession == source && c.schedule.last == nil && source.heightAt.Equal(now) &&
-		c.schedule.lastSendTime.Before(c.schedule.lastBoundaryAt) {
+		c.schedule.lastSendTime.Add(c.getCohortOffset()).Before(c.schedule.lastBoundaryAt) {
 		// The packet left before its boundary, the entry has acknowledged it, and the chain works.
 		source.refusedCount++
 	}

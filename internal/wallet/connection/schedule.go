@@ -50,8 +50,10 @@ type schedule struct {
 
 type payloadPacket struct {
 	// slot is the boundary that the packet precedes. It is unused under the Poisson schedule.
-	slot               uint64
+	slot uint64
+	// boundaryAt is the start of slot. The boundary of cohort precedes it by that cohort's offset.
 	sendAt, boundaryAt time.Time
+	cohort             chain.Cohort
 	// gap is the scheduled time since the previous packet.
 	gap time.Duration
 	// slew moves schedule.nominalAt towards sendAt.
@@ -208,7 +210,7 @@ func (c *Connection) sendPayload(now time.Time, packet *payloadPacket) {
 		c.schedule.lastSession, c.schedule.last = c.entries.current, packet
 		// The entry accepts the packet until its first delay has passed. The phone uses the
 		// mean, because a deadline that followed the drawn delay would reveal it.
-		boundary := c.findBoundary(packet.slot, packet.boundaryAt)
+		boundary := c.findBoundary(packet.slot, packet.boundaryAt).Add(-packet.cohort.GetOffset(c.genesis.Parameters.BlockInterval))
 		deadline = gridtimer.Latest(boundary.Add(c.getParameters().MeanHopDelay), now)
 	}
 	for _, path := range built.paths {
@@ -250,7 +252,7 @@ type outgoingOnion struct {
 func (c *Connection) sendOnion(now time.Time, sent outgoingOnion, deadline time.Time) (frame []byte) {
 	uplink, drawn := c.newUplink(sent.kind), sent.path.Route
 	uplink.Tag, uplink.Slot, uplink.Instruction = c.replies.allocateTag(), drawn.Slot, drawn.GetEntryInstruction()
-	uplink.Packet = sent.path.Seal(sent.body)
+	uplink.Cohort, uplink.Packet = drawn.Cohort, sent.path.Seal(sent.body)
 	if message.BodyKind(sent.body[0]) != message.BodyDrop {
 		c.replies.awaited = append(c.replies.awaited, awaitedReply{
 			tag: uplink.Tag, keys: sent.path.GetReplyKeys(), session: c.entries.current, sentAt: now, slot: uint64(drawn.Slot),
@@ -283,7 +285,7 @@ func (c *Connection) newUplink(kind message.UplinkKind) message.Uplink {
 func (c *Connection) recordArrival(event phonelink.Event) {
 	if last := c.schedule.last; last != nil && &last.frame[0] == &event.Acknowledged[0] {
 		c.schedule.last = nil
-		if event.ArrivedAt.After(c.genesis.GetSlotStart(last.slot)) {
+		if event.ArrivedAt.Add(last.cohort.GetOffset(c.genesis.Parameters.BlockInterval)).After(c.genesis.GetSlotStart(last.slot)) {
 			c.usage.LateFrames++
 		}
 	}

@@ -68,7 +68,7 @@ func (c *Connection) GetStatus() Status {
 		status.NetworkTime, status.RTT = current.ToNetworkTime(now.Add(-c.sendDelay/2)), max(current.RTT()-c.sendDelay, 0)
 		status.UsesFallback = current.endpoint.isFallback
 		if c.isSlotted() {
-			status.Lead = c.getLead()
+			status.Lead = c.getLead() + c.getCohortOffset()
 		}
 	}
 	switch {
@@ -95,7 +95,7 @@ func (c *Connection) computeForecast(now time.Time) *Forecast {
 	parameters := c.getParameters()
 	sendToAnswer := min(parameters.HandoffOffset+commitAllowance, parameters.AnswerDeadline) + c.entries.current.RTT()/2
 	if c.isSlotted() {
-		sendToAnswer += c.getLead()
+		sendToAnswer += c.getLead() + c.getCohortOffset()
 	} else {
 		sendToAnswer += parameters.BlockInterval / 2
 	}

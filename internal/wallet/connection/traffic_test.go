@@ -11,6 +11,7 @@ import (
 	"github.com/bilvana/mixledger/internal/mixnet/mix"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
+	"github.com/bilvana/mixledger/internal/mixnet/onion"
 	"github.com/bilvana/mixledger/internal/transport/phonelink"
 )
 
@@ -32,7 +33,7 @@ func (n *testNetwork) recordAcceptedFrames() *int {
 					*count++
 				}
 				lastSlots[session] = uplink.Slot
-				if _, inTime := mix.GetEntryDeparture(n.Chain.Genesis, uint64(uplink.Slot), time.Now(), uplink.Instruction.Delay); !inTime {
+				if _, inTime := mix.GetEntryDeparture(n.Chain.Genesis, onion.Label{Slot: uplink.Slot}, time.Now(), uplink.Instruction.Delay); !inTime {
 					*count--
 				}
 				return true

@@ -130,7 +130,7 @@ func (e *episode) routePacket(phone, slot int, arrival time.Duration) packet {
 	if e.fixedMiddles != nil {
 		p.middle = e.fixedMiddles[phone]
 	}
-	departure, inTime := mix.GetEntryDeparture(e.genesis, uint64(slot), timeOrigin.Add(arrival), drawn.EntryDelay)
+	departure, inTime := mix.GetEntryDeparture(e.genesis, drawn.Label, timeOrigin.Add(arrival), drawn.EntryDelay)
 	p.isForwarded = inTime && arrival < never/2
 	p.entryDeparture = departure.Sub(timeOrigin)
 	p.middleArrival = p.entryDeparture + e.drawTransit()

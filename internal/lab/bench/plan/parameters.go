@@ -10,9 +10,16 @@ import (
 	"github.com/bilvana/mixledger/internal/lab/bench/scenario"
 )
 
-// BuildParameters returns the product's defaults with the scenario's overrides.
+const designEntryCount = 80
+
+// BuildParameters returns the product's defaults with the scenario's overrides. The number of cohorts is that of a
+// network with designEntryCount entries and as many phones on each as the scenario has.
 func BuildParameters(s *scenario.Scenario) (chain.Parameters, error) {
 	parameters := chain.GetDefaultParameters(chain.Schedule(s.Schedule))
+	entryCount := max(1, (s.Validators.Count+chain.LayerCount-1)/chain.LayerCount)
+	if count := chain.AdviseCohortCount(s.Phones.Count / entryCount * designEntryCount); count > 1 && parameters.Schedule == chain.ScheduleSlotted {
+		parameters.CohortCount = count
+	}
 	overrides := map[string]any{}
 	for name, value := range s.Parameters {
 		overrides[name] = convertDurations(value)
