@@ -134,14 +134,18 @@ func (r Report) VerifyLedger(ledger []record.Transaction, finalBalances []uint64
 }
 
 func (r Report) executeOutput(balances []uint64, transaction record.Transaction, output record.Output) {
-	if int(max(transaction.Sender, output.Recipient)) >= len(balances) {
+	source := transaction.Sender
+	if transaction.IsPayout {
+		source = record.PayoutSource
+	}
+	if int(max(source, output.Recipient)) >= len(balances) {
 		r.Addf(KindWrongBalance, "transaction %s from %d to %d names an unknown account", transaction.ID, transaction.Sender, output.Recipient)
 		return
 	}
-	balance, expected := balances[transaction.Sender], record.StatusRejected
+	balance, expected := balances[source], record.StatusRejected
 	if output.Amount <= balance {
 		expected = record.StatusConfirmed
-		balances[transaction.Sender] -= output.Amount
+		balances[source] -= output.Amount
 		balances[output.Recipient] += output.Amount
 	}
 	if output.Outcome != expected {

@@ -156,7 +156,7 @@ func (l *Ledger) appendBlock(block store.Record, proposedMs int64) error {
 	executed, err := ledger.DecodeBlock(block.Body, block.Results)
 	l.Blocks = append(l.Blocks, record.Block{Height: block.Height, ProposedMs: proposedMs, BodyBytes: len(block.Body), TransactionCount: len(executed)})
 	for _, transaction := range executed {
-		if transaction.Kind != ledger.KindPayment {
+		if transaction.Kind != ledger.KindPayment && transaction.Kind != ledger.KindPayout {
 			continue
 		}
 		outputs := make([]record.Output, len(transaction.Outputs))
@@ -168,6 +168,7 @@ func (l *Ledger) appendBlock(block store.Record, proposedMs int64) error {
 		}
 		l.Transactions = append(l.Transactions, record.Transaction{
 			Height: block.Height, ProposedMs: proposedMs, ID: transaction.ID.String(), Sender: transaction.Account, Outputs: outputs,
+			IsPayout: transaction.Kind == ledger.KindPayout,
 		})
 	}
 	return err

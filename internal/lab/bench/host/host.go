@@ -221,6 +221,9 @@ func (r *run) execute(ctx context.Context, group *sync.WaitGroup) error {
 	if err := r.startProcesses(ctx, group); err != nil {
 		return err
 	}
+	if err := r.approvePayout(ctx); err != nil {
+		return err
+	}
 	loadStart, err := r.chooseLoadStart(ctx)
 	if err != nil {
 		return err

@@ -44,6 +44,9 @@ func (t *outcomeTable) buildOrder(firstIndex int) client.Order {
 	for i := range order.Outputs {
 		order.Outputs[i] = client.Output{Recipient: client.AccountFromIndex(t.payments[firstIndex+i].Recipient), Amount: t.payments[firstIndex+i].Amount}
 	}
+	if t.payments[firstIndex].IsPayout {
+		order.PayoutID = client.DerivePayoutID(workload.PayoutName)
+	}
 	return order
 }
 

@@ -72,7 +72,7 @@ func (o Outcome) Describe(offered workload.Payment, link string) record.Payment 
 		OfferedMs: offered.OfferedMs, Status: record.StatusUnconfirmed, LostSlots: o.LostSlots,
 	}
 	if offered.RowCount > 1 {
-		payment.ListRows = offered.RowCount
+		payment.ListRows, payment.IsPayout = offered.RowCount, offered.IsPayout
 	}
 	if o.TransactionID != "" {
 		payment.TransactionID = new(o.TransactionID)

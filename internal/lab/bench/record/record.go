@@ -42,6 +42,8 @@ type Payment struct {
 	UnconfirmedMs *int64 `json:"unconfirmed_ms"`
 	// ListRows is the length of the list that the payment is a row of, or 0 for a single payment.
 	ListRows int32 `json:"list_rows,omitempty"`
+	// IsPayout marks a row that the office has approved.
+	IsPayout bool `json:"payout,omitempty"`
 	// Carrier is the phone that sent the payment and verified its outcome, or nil if the sender's phone did.
 	Carrier *uint32 `json:"carrier,omitempty"`
 	// HandedMs is when a code that the benchmark held back reached a client, and otherwise nil.
@@ -80,7 +82,12 @@ type Transaction struct {
 	ID         string   `json:"tx"`
 	Sender     uint32   `json:"sender"`
 	Outputs    []Output `json:"outputs"`
+	// IsPayout marks outputs that PayoutSource has funded.
+	IsPayout bool `json:"payout,omitempty"`
 }
+
+// PayoutSource is the account that funds the benchmark's payout.
+const PayoutSource = 0
 
 // Output is one output of a transaction. Its JSON form is [recipient, amount, outcome].
 type Output struct {

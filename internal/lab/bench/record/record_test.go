@@ -14,7 +14,7 @@ func TestLinesHaveTheDocumentedForm(t *testing.T) {
 		`{"tx":null,"sender":4,"link":"3g","recipient":9,"amount":250,"offered_ms":1200,"final_ms":null,"status":"unconfirmed","unconfirmed_ms":null}`: Payment{
 			Sender: 4, Link: "3g", Recipient: 9, Amount: 250, OfferedMs: 1200, Status: StatusUnconfirmed,
 		},
-		`{"height":12,"proposed_ms":9400,"tx":"ab","sender":4,"outputs":[[9,250,"confirmed"]]}`: Transaction{12, 9400, "ab", 4, []Output{{9, 250, StatusConfirmed}}},
+		`{"height":12,"proposed_ms":9400,"tx":"ab","sender":4,"outputs":[[9,250,"confirmed"]]}`: Transaction{12, 9400, "ab", 4, []Output{{9, 250, StatusConfirmed}}, false},
 		`{"validator":3,"height":12,"hash":"cd","signed_stake":171,"total_stake":240}`:          Commit{3, 12, "cd", 171, 240, 0},
 	} {
 		if line, err := json.Marshal(value); err != nil || string(line) != expected {

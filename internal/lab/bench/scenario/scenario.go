@@ -31,10 +31,11 @@ type Scenario struct {
 	// Parameters overrides protocol parameters, by their names in the genesis file.
 	Parameters map[string]any `toml:"parameters,omitempty"`
 
-	Validators Validators `toml:"validators"`
-	Phones     Phones     `toml:"phones"`
-	Phases     []Phase    `toml:"phases,omitempty"`
-	Faults     []Fault    `toml:"faults,omitempty"`
+	Validators Validators  `toml:"validators"`
+	Phones     Phones      `toml:"phones"`
+	Phases     []Phase     `toml:"phases,omitempty"`
+	Lists      []ListGroup `toml:"lists,omitempty"`
+	Faults     []Fault     `toml:"faults,omitempty"`
 }
 
 // Validators describes the validator set.
@@ -86,6 +87,16 @@ type Phase struct {
 	ListMaxRows int     `toml:"list_max_rows"`
 	// CarriedShare is the share of single payments that another phone sends for the payer.
 	CarriedShare float64 `toml:"carried_share"`
+}
+
+// ListGroup is a number of lists of one length, which are offered beside the payments of the phases.
+type ListGroup struct {
+	Count    int `toml:"count"`
+	RowCount int `toml:"rows"`
+	// Amounts are uniform from 1 to MaxAmount, and recipients over all accounts.
+	MaxAmount uint64 `toml:"max_amount"`
+	// IsPayout makes the senders field workers, whose rows the office approves before the load.
+	IsPayout bool `toml:"payout"`
 }
 
 // Action is the kind of a fault.

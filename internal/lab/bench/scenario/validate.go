@@ -49,6 +49,7 @@ func (s *Scenario) Validate() error {
 		paymentCount += float64(phase.Duration) * phase.PaymentsPerSecond
 	}
 	v.require(paymentCount <= maxPayments, "phases offer %g payments, expected at most %g", paymentCount, maxPayments)
+	v.checkLists(s)
 	for i, fault := range s.Faults {
 		v.checkFault(fmt.Sprintf("faults[%d].", i), fault, s)
 	}
@@ -96,6 +97,22 @@ func (v *validation) checkShares(key string, shares map[string]float64) {
 		total += shares[name]
 	}
 	v.require(math.Abs(total-1) <= 0.011, "%s shares sum to %v, expected 1", key, total)
+}
+
+func (v *validation) checkLists(s *Scenario) {
+	listCount, payoutRowCount := 0, 0
+	for i, group := range s.Lists {
+		prefix := fmt.Sprintf("lists[%d].", i)
+		v.requireRange(prefix+"count", float64(group.Count), 1, float64(s.Phones.Count))
+		v.requireRange(prefix+"rows", float64(group.RowCount), 2, float64(min(maxListRows, s.Phones.CountAccounts()-1)))
+		v.requireRange(prefix+"max_amount", float64(group.MaxAmount), 1, ledger.MaxAmount/maxListRows)
+		if listCount += group.Count; group.IsPayout {
+			payoutRowCount += group.Count * group.RowCount
+		}
+	}
+	v.require(listCount == 0 || len(s.Phases) > 0, "[[lists]] requires [[phases]]")
+	v.require(listCount <= max(s.Phones.Count, 0), "[[lists]] has %d lists, expected at most one for each phone", listCount)
+	v.require(payoutRowCount < max(s.Phones.CountAccounts(), 1), "[[lists]] has %d rows of a payout, expected fewer than the accounts", payoutRowCount)
 }
 
 func (v *validation) checkPhase(prefix string, phase Phase) {

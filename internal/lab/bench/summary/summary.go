@@ -42,16 +42,36 @@ type Input struct {
 	Counters           map[string]uint64
 }
 
+// ListGroup holds the figures of the rows of the lists with one length and kind.
+type ListGroup struct {
+	Name string `json:"name"`
+	Group
+}
+
+func (input *Input) summarizeListGroups() (groups []ListGroup) {
+	for _, lists := range input.Scenario.Lists {
+		name := fmt.Sprintf("lists of %d", lists.RowCount)
+		if lists.IsPayout {
+			name = "payout " + name
+		}
+		isMember := func(p *record.Payment) bool { return int(p.ListRows) == lists.RowCount && p.IsPayout == lists.IsPayout }
+		groups = append(groups, ListGroup{name, summarizeGroup(input.Payments, isMember)})
+	}
+	return groups
+}
+
 // Summary is the content of summary.json.
 type Summary struct {
 	Group
-	Phases  []PhaseWindow    `json:"phases"`
-	Links   map[string]Group `json:"links"`
-	Lists   Group            `json:"lists"`
-	Singles Group            `json:"singles"`
-	Carried Group            `json:"carried"`
-	Faults  []FaultWindow    `json:"faults"`
-	Halts   []Halt           `json:"halts"`
+	Phases []PhaseWindow    `json:"phases"`
+	Links  map[string]Group `json:"links"`
+	Lists  Group            `json:"lists"`
+	// ListGroups has the rows of each of the scenario's [[lists]].
+	ListGroups []ListGroup   `json:"list_groups,omitempty"`
+	Singles    Group         `json:"singles"`
+	Carried    Group         `json:"carried"`
+	Faults     []FaultWindow `json:"faults"`
+	Halts      []Halt        `json:"halts"`
 	Usage
 	PhoneBytesPerHour float64 `json:"phone_bytes_per_hour"`
 	PhoneCPUCores     float64 `json:"phone_cpu_cores"`
@@ -82,6 +102,7 @@ func Build(input Input) *Summary {
 		Phases:          input.summarizePhases(resources),
 		Links:           map[string]Group{},
 		Lists:           summarizeGroup(payments, func(p *record.Payment) bool { return p.ListRows > 0 }),
+		ListGroups:      input.summarizeListGroups(),
 		Singles:         summarizeGroup(payments, func(p *record.Payment) bool { return p.ListRows == 0 }),
 		Carried:         summarizeGroup(payments, func(p *record.Payment) bool { return p.Carrier != nil }),
 		Faults:          input.summarizeFaults(),
@@ -125,6 +146,9 @@ func (s *Summary) String() string {
 	if s.Lists.Offered > 0 {
 		printGroup("single payments", s.Singles)
 		printGroup("list rows", s.Lists)
+	}
+	for _, group := range s.ListGroups {
+		printGroup(group.Name, group.Group)
 	}
 	if s.Carried.Offered > 0 {
 		printGroup("carried payments", s.Carried)

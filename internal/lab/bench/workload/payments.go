@@ -19,6 +19,7 @@ type Payment struct {
 	// client in one call. It is 1 for a single payment.
 	RowCount  int32
 	IsCarried bool
+	IsPayout  bool
 }
 
 // Workload is a scenario's payments in order of arrival.
@@ -44,6 +45,7 @@ func Build(s *scenario.Scenario, includeSender func(sender uint32) bool) (*Workl
 		senders, recipients := newZipf(senderRanks, phase.SenderZipf), newZipf(recipientRanks, phase.RecipientZipf)
 		w.appendPhase(phase, newStream(s.Seed, "phase", i), newStream(s.Seed, "carried", i), senders, recipients, includeSender)
 	}
+	w.appendLists(s, includeSender)
 	return w, nil
 }
 

@@ -38,6 +38,29 @@ func requireNear(t *testing.T, name string, actual, expected float64) {
 	}
 }
 
+func TestListGroupsHaveTheirLengthsAndNoRepeatedRecipient(t *testing.T) {
+	s := buildScenario()
+	s.Phases = []scenario.Phase{{Duration: 10}}
+	s.Lists = []scenario.ListGroup{{Count: 5, RowCount: 90, MaxAmount: 3}, {Count: 4, RowCount: 20, MaxAmount: 1, IsPayout: true}}
+	w, err := Build(s, nil)
+	if err != nil || len(w.Payments) != 5*90+4*20 {
+		t.Fatalf("Build returned %+v, %v", w, err)
+	}
+	isListed := map[[2]int]bool{}
+	for rows := w.Payments; len(rows) > 0; rows = rows[rows[0].RowCount:] {
+		for _, p := range rows[:rows[0].RowCount] {
+			key := [2]int{int(p.Sender), int(p.Recipient)}
+			if p.IsPayout {
+				key[0] = -1
+			}
+			if isListed[key] || p.Sender != rows[0].Sender || p.Sender == p.Recipient || p.Amount > 3 || p.IsPayout != (p.RowCount == 20) {
+				t.Fatalf("invalid payment %+v", p)
+			}
+			isListed[key] = true
+		}
+	}
+}
+
 func TestIdleAccountsReceiveAndNeverSend(t *testing.T) {
 	s := buildScenario()
 	s.Phones.IdleAccountCount = 300
@@ -104,7 +127,7 @@ func includeAll(uint32) bool { return true }
 
 func TestTraceGroupsRowsIntoLists(t *testing.T) {
 	w, err := readTrace(strings.NewReader("\ufeff"+traceHeader+"9,1,3,30\n5,2,1,7\n9,0,1,1\n9, 1,2,20\n"), scenario.Phones{Count: 4}, includeAll)
-	expected := []Payment{{5, 7, 2, 1, 1, false}, {9, 1, 0, 1, 1, false}, {9, 30, 1, 3, 2, false}, {9, 20, 1, 2, 2, false}}
+	expected := []Payment{{5, 7, 2, 1, 1, false, false}, {9, 1, 0, 1, 1, false, false}, {9, 30, 1, 3, 2, false, false}, {9, 20, 1, 2, 2, false, false}}
 	if err != nil || !slices.Equal(w.Payments, expected) || w.Duration != 9*time.Millisecond {
 		t.Errorf("readTrace returned %+v, %v; expected %+v", w, err, expected)
 	}
