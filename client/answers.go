@@ -73,6 +73,9 @@ func (w *wallet) handleAnswer(packet uint64, data []byte) error {
 		return nil
 	}
 	sent := w.packets.sent[index]
+	if w.book.NoteUnpackFailure(packet, sent.transactions, data) {
+		return w.commit()
+	}
 	handle := w.handleCarriedAnswer
 	if sent.group == outbox.OwnGroup {
 		handle = w.handleConfirmation
@@ -92,6 +95,7 @@ func (w *wallet) applyAndCommit(packet uint64, apply func() error) error {
 	before, query := w.getBalance(), w.planQuery().query
 	err := apply()
 	w.noteQueryProgress(packet, query)
+	w.book.SetBalance(packet, w.account.Balance.Amount)
 	if commitErr := w.commit(); commitErr != nil {
 		return commitErr
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/bilvana/mixledger/internal/base/textcode"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 )
 
 func (n *testNetwork) openOfflinePhone(account uint32) *testPhone {
@@ -187,7 +188,7 @@ func TestCodeIsVoidOnlyOnceItHasLeftTheWindow(t *testing.T) {
 func TestSellerCarriesSeveralBuyersBesideItsOwnPayments(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		seller, codes := n.connectPhone(9, lossless), map[string]*testPhone{}
-		seller.pay("list", buildList(250, 1000)...)
+		seller.pay("list", buildShuffledList(250, 1000)...)
 		for account := range uint32(3) {
 			buyer := n.openOfflinePhone(account)
 			for number := range 2 {
@@ -362,7 +363,7 @@ func FuzzCodes(f *testing.F) {
 	f.Fuzz(func(t *testing.T, fields []byte) {
 		network := wallet.wallet.config.Network
 		for _, prefix := range []string{PaymentCodePrefix, BalanceCodePrefix} {
-			if decoded, err := network.decodeRequestCode(network.encodeCode(prefix, fields)); err == nil && len(decoded.Data) > getCapacity(queryGroupFlag) {
+			if decoded, err := network.decodeRequestCode(network.encodeCode(prefix, fields)); err == nil && len(decoded.Data) > orderbook.PacketCapacity {
 				t.Fatalf("a code of %d bytes was accepted", len(decoded.Data))
 			}
 		}

@@ -98,9 +98,12 @@ func (c *carriedCode) getGroup() outbox.Group {
 }
 
 func (c *carriedCode) buildItem() outbox.Item {
-	return outbox.Item{
-		Group: c.getGroup(), ID: c.Number, Data: c.Code.Data, HasViewKey: c.Code.HasViewKey, SendCount: c.SendCount,
+	item := outbox.Item{Group: c.getGroup(), ID: c.Number, Data: c.Code.Data}
+	if item.Group&queryGroupFlag == 0 {
+		item = outbox.NewTransactionItem(item.Group, item.ID, item.Data, ledger.PackingComplete)
 	}
+	item.HasViewKey, item.SendCount = c.Code.HasViewKey, c.SendCount
+	return item
 }
 
 // stageSendCounts lets the next session continue the turns and the backoff of the overdue codes among items.

@@ -111,7 +111,7 @@ func (n *Network) decodeRequestCode(code string) (requestCode, error) {
 func (c *requestCode) describe() (Carried, error) {
 	if c.isQuery {
 		request, err := ledger.DecodeRequest(c.Data)
-		fitsPacket := len(c.Data) <= getCapacity(queryGroupFlag)
+		fitsPacket := len(c.Data) <= orderbook.PacketCapacity
 		if err != nil || request.Query == nil || request.Account >= ledger.MaxAccounts || !fitsPacket {
 			return Carried{}, fmt.Errorf("%d bytes are not a query", len(c.Data))
 		}

@@ -431,8 +431,11 @@ func TestEveryRunningCopyGetsReplies(t *testing.T) {
 // Wide rows give the list more transactions than the wallet may sign without a proof.
 func TestListOfMoreTransactionsThanTheLimitNeverPauses(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-		const packetCount, rowsPerPacket = ledger.WindowSize + 8, 41
+		const packetCount, rowsPerPacket = ledger.WindowSize + 8, 24
 		phone, list := n.connectPhone(0, lossless), buildList(packetCount*rowsPerPacket, 1<<47)
+		for index := range list {
+			list[index].Amount += uint64(index)
+		}
 		phone.signCode("uncarried", newOutput(1, 9), "")
 		phone.pay("list", list...)
 		time.Sleep((packetCount + 2) * slotLength)

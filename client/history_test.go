@@ -45,22 +45,23 @@ func TestIdempotencyKeyIsRememberedAfterMoreThan10000LaterPayments(t *testing.T)
 	}
 }
 
-func TestListOf250RowsOf30BitsTakesThreePackets(t *testing.T) { payListOf250Rows(t, true, 3) }
+func TestListOf250RowsOf30BitsTakesSixPackets(t *testing.T) { payListOf250Rows(t, true, 6) }
 
-func TestListThatNeedsAProofTakesTwoMoreSlots(t *testing.T) { payListOf250Rows(t, false, 5) }
+func TestListThatNeedsAProofTakesTwoMoreSlots(t *testing.T) { payListOf250Rows(t, false, 8) }
 
 func payListOf250Rows(t *testing.T, isRepeat bool, slotCount time.Duration) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone, outputs := n.connectPhone(0, lossless), buildList(250, 1000)
-		for index := 0; index < len(outputs); index += 50 {
+		for index := 0; index < len(outputs); index += 25 {
 			outputs[index].Recipient = AccountFromIndex(1<<20 - 1 - uint32(index))
+			outputs[index].Amount++
 		}
 		time.Sleep(2 * slotLength)
 		n.AdvanceToOffset(0)
 		_, err := phone.Pay(Order{Key: "list", Outputs: outputs, IsRepeat: isRepeat})
 		n.Require(err)
 		phone.waitForStatus("list", StatusConfirmed, slotCount*slotLength+5*time.Second)
-		n.ExpectSpent(0, 245*1000)
+		n.ExpectSpent(0, 240*1000)
 	})
 }
 

@@ -55,6 +55,7 @@ func (w *wallet) load(records map[string][]byte) error {
 	if w.book, err = orderbook.Load(config, l.record.Account, l.orders, l.transactions); err != nil {
 		return fmt.Errorf("%w: %w", ErrStoreCorrupt, err)
 	}
+	w.book.SetBalance(0, w.account.Balance.Amount)
 	w.loadOnlineTime()
 	w.scheduleTakeover()
 	w.expireLoadedDeadlines()

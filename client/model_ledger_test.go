@@ -175,12 +175,13 @@ func (w *modelWallet) runSlot(isDelivered, isAnswered bool) {
 	w.wallet.submitRequest(func(packet uint64, data []byte) {
 		if number = packet; data != nil && isDelivered {
 			var err error
-			request, err = ledger.DecodeRequest(data)
+			request, err = ledger.DecodeRequestWith(data, l.state.FillAmounts)
 			l.require(err)
 		}
 	})
 	l.saveBlock(request.Submission.Transactions...)
-	if answer := l.state.AnswerBatch([]ledger.Request{request}, l, message.AnswerSize)[0]; answer != nil && isAnswered {
+	requests := []ledger.Request{request}
+	if answer := ledger.SetUnpackFailures(l.state.AnswerBatch(requests, l, message.AnswerSize), requests, message.AnswerSize)[0]; answer != nil && isAnswered {
 		if err := w.wallet.handleAnswer(number, answer); !errors.Is(err, errInjected) {
 			l.require(err)
 		}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 	"unicode/utf8"
 
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -35,6 +36,17 @@ func (c *Client) Pay(order Order) (Payment, error) { return c.wallet.enterOrder(
 //
 // While the previous attempt awaits an outcome, the same rows return it, and others return ErrPaymentOpen.
 func (c *Client) Retry(order Order) (Payment, error) { return c.wallet.enterOrder(order, true) }
+
+// NewKey returns a random key for an Order with IsKeyNew. While the phone is online and draws more than four keys in a
+// slot, they form a series. A packet holds three times as many single payments of a series as with other keys, if they
+// are paid in the order in which they were drawn.
+func (c *Client) NewKey() string {
+	w := c.wallet
+	w.mutex.Lock()
+	defer w.unlock()
+	isOnline := w.link.IsConnected() && !w.isInOutage()
+	return w.keys.DrawKey(time.Now(), w.config.Network.genesis.Parameters.BlockInterval, isOnline)
+}
 
 func (w *wallet) enterOrder(order Order, isRetry bool) (Payment, error) {
 	w.mutex.Lock()

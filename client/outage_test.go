@@ -84,12 +84,14 @@ func TestStoreWithCommitsOf160MillisecondsLosesNoSlot(t *testing.T) {
 		phone.start()
 		time.Sleep(2 * slotLength)
 		n.AdvanceToOffset(0)
-		// Three payments a second keep the store busy for half of the time. A packet holds 31 of them.
+		// Three payments a second keep the store busy for half of the time. A packet holds 48 of a series.
 		const paymentCount = 300
-		for number := range paymentCount {
-			phone.pay(fmt.Sprint(number), newOutput(1, 1))
+		var keys [paymentCount]string
+		for number := range keys {
+			keys[number] = phone.NewKey()
+			phone.pay(keys[number], newOutput(1, 1))
 			time.Sleep(173 * time.Millisecond)
-			if earlier := number - 48; earlier >= 0 && !phone.hasStatus(fmt.Sprint(earlier), StatusConfirmed) {
+			if earlier := number - 48; earlier >= 0 && !phone.hasStatus(keys[earlier], StatusConfirmed) {
 				n.t.Fatalf("payment %d is not confirmed after 48 later ones; usage is %+v", earlier, phone.GetHealth().Usage)
 			}
 		}

@@ -110,7 +110,7 @@ func TestRowsHaveTheirOwnOutcomesAndReasons(t *testing.T) {
 
 func TestSinglePaymentsMergeOnlyWhenTheyDoNotFitThePacket(t *testing.T) {
 	runNetwork(t, 1, nil, func(n *testNetwork) {
-		for account, testCase := range []struct{ paymentCount, expectedTransactionCount int }{{5, 5}, {25, 1}} {
+		for account, testCase := range []struct{ paymentCount, expectedTransactionCount int }{{3, 3}, {4, 1}, {18, 1}} {
 			phone := n.connectPhone(uint32(account), lossless)
 			n.AdvanceToOffset(time.Second)
 			for i := range testCase.paymentCount {

@@ -73,11 +73,14 @@ func (w *wallet) buildRequest() (request []byte) {
 	planned, isUrgent := w.selectQuery()
 	var items []outbox.Item
 	if !w.book.IsStopped(packet) && !isUrgent && !isHalted {
-		items = w.outbox.Fill(packet, getCapacity, outbox.Source{
+		w.book.CancelFailed(packet)
+		items = w.outbox.Fill(packet, w.getCapacity, outbox.Source{
 			HasUnsigned: func() bool { return !w.isInOutage() && w.book.HasUnsigned(packet) },
 			IsPaused:    w.areOrdersDelayed(),
 			DelayedIDs:  w.listDelayedSequences(),
-			SignItems:   func(freeBytes int) []outbox.Item { return w.book.SignQueued(packet, freeBytes) },
+			SignItems: func(freeBytes, repeatBytes int) []outbox.Item {
+				return w.book.SignQueued(packet, freeBytes, repeatBytes)
+			},
 		})
 	}
 	isQuery := len(items) == 0 && planned.query != nil
@@ -91,11 +94,11 @@ func (w *wallet) buildRequest() (request []byte) {
 	return request
 }
 
-func getCapacity(group outbox.Group) int {
-	if group == outbox.OwnGroup {
-		return orderbook.PacketCapacity
+func (w *wallet) getCapacity(group outbox.Group) int {
+	if scan := w.carrier.scans[group]; scan != nil && scan.cursor.Get(w.packets.last).Count > 0 {
+		return orderbook.PacketCapacity - ledger.CursorSize
 	}
-	return orderbook.PacketCapacity - ledger.CursorSize
+	return orderbook.PacketCapacity
 }
 
 // encodeItems returns the request for the items of one group. Its form does not depend on whose they are.
@@ -108,10 +111,11 @@ func (w *wallet) encodeItems(items []outbox.Item) []byte {
 	if sent.group&queryGroupFlag != 0 {
 		return items[0].Data
 	}
+	var packings []ledger.Packing
 	for _, item := range items {
-		sent.transactions = append(sent.transactions, item.Data)
+		sent.transactions, packings = append(sent.transactions, item.Data), append(packings, item.Packing)
 	}
-	submission := ledger.Submission{Transactions: sent.transactions, HasViewKey: w.hasViewKey.Get(w.packets.last)}
+	submission := ledger.Submission{Transactions: sent.transactions, Packings: packings, HasViewKey: w.hasViewKey.Get(w.packets.last)}
 	if sent.group != outbox.OwnGroup {
 		submission.HasViewKey, submission.End = items[len(items)-1].HasViewKey, w.carrier.takeCursor(sent)
 	}

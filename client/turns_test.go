@@ -53,8 +53,8 @@ func TestInvalidCodesDelayNothingByMoreThanAFewSlots(t *testing.T) {
 func TestInvalidCodesDoNotKeepTheirAccountsValidCodeFromSessionsOfOnePacket(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		seller := n.openOfflinePhone(1)
-		seller.carryInvalidCodes(0, 6)
-		carried, err := seller.Carry(n.openOfflinePhone(0).signLaterCode(6))
+		seller.carryInvalidCodes(0, 4) // One more than a packet holds.
+		carried, err := seller.Carry(n.openOfflinePhone(0).signLaterCode(4))
 		n.Require(err)
 		time.Sleep(2 * time.Minute)
 		seller.restartUntil("the code is confirmed", 6, func() bool { return seller.isCarriedConfirmed(carried.ID) })

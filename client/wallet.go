@@ -43,6 +43,7 @@ type wallet struct {
 	isViewKeyCurrent bool
 	hasViewKey       outbox.Lagged[bool]
 
+	keys      orderbook.KeySource
 	history   paymentHistory
 	deadlines deadlineQueue
 	carrier   carrierState

@@ -33,6 +33,11 @@ func (w *Wallet) SendDirectly(idempotencyKey string) (string, error) {
 	return encodeResult(callSession(w, true, func(s *wallet.Session) (client.Payment, error) { return s.SendDirectly(idempotencyKey) }))
 }
 
+// NewKey returns an idempotency key for Order.MarkKeyNew. A busy wallet sends more payments in a slot with such keys.
+func (w *Wallet) NewKey() (string, error) {
+	return exportResult(callSession(w, false, func(s *wallet.Session) (string, error) { return s.Client.NewKey(), nil }))
+}
+
 // ConfirmNewKeys answers key_may_be_forgotten for good: the user will reuse no key of an earlier phone.
 func (w *Wallet) ConfirmNewKeys() error {
 	_, err := callSession(w, false, func(s *wallet.Session) (any, error) { return nil, s.Client.ConfirmNewKeys() })

@@ -93,7 +93,7 @@ func AppendSection(buffer []byte, transactions []Transaction) []byte {
 	for column := range orders {
 		orders[column] = codec.FindGolombOrder(columns[column])
 	}
-	var writer codec.GolombWriter
+	var writer codec.BitWriter
 	columnarCount := 0
 	for _, size := range columns[columnSize] {
 		if writer.WriteValue(size, orders[columnSize]); size == 0 {
@@ -118,7 +118,7 @@ type BodyParser struct{ expanded []byte }
 func (p *BodyParser) visitSection(data []byte, contents *UnsignedTransaction, visit func(Transaction, *UnsignedTransaction)) (section Section, size int, err error) {
 	reader := wire.NewReader(data[1:])
 	section.Count = int(reader.Bounded(curve.MaxAggregateSize))
-	orders, values, verbatim := reader.Bytes(columnCount), codec.NewGolombReader(reader.Sized(len(data))), reader.Sized(len(data))
+	orders, values, verbatim := reader.Bytes(columnCount), codec.NewBitReader(reader.Sized(len(data))), reader.Sized(len(data))
 	commitments := reader.Bytes(section.Count * commitmentSize)
 	if reader.Fill(section.Response[:]); reader.Err() != nil {
 		return section, 0, reader.Err()

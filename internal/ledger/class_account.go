@@ -39,6 +39,10 @@ const (
 	tagPayment
 	tagPayoutRows
 	tagCancelSequence
+	// These start a packed transaction, which only a request or a page holds.
+	tagPackedPayment
+	tagPackedPayout
+	tagPackedRecipients
 )
 
 var accountKindNames = [256]string{KindPayment: "payment", KindPayout: "payout", KindCancel: "cancel"}

@@ -17,14 +17,23 @@ const (
 	// RememberedCount is the least number of an account's latest sent entries whose order IDs the ledger remembers.
 	// Fewer than that can execute between a proof and a transaction that is less than WindowSize above its end.
 	RememberedCount = 3 * WindowSize
-	// MaxTaggedRows bounds the rows of a transaction with parts, so that any summary of its outcomes fits an answer.
-	MaxTaggedRows = 120
+	// MaxTaggedRows bounds the rows of a transaction with parts, and so the summary of its outcomes.
+	MaxTaggedRows = 1 << rowCountBits
 	// MaxParts bounds an account's records, together with MaxTaggedRows.
 	MaxParts = 48
 )
 
 // OrderID identifies a payment or a list within its account. Zero means none.
 type OrderID [7]byte
+
+// Add returns the ID that is count above id, as a little-endian number. A packed transaction omits an ID that is 1
+// above the previous part's.
+func (id OrderID) Add(count uint64) OrderID {
+	var number [8]byte
+	copy(number[:], id[:])
+	binary.LittleEndian.PutUint64(number[:], binary.LittleEndian.Uint64(number[:])+count)
+	return OrderID(number[:len(id)])
+}
 
 // OrderPart is a run of consecutive rows that belong to one order.
 type OrderPart struct {

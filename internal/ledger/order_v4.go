@@ -20,6 +20,7 @@ const (
 	OrderSpan = 2 * WindowSize
 	// OrderGeneration divides the sequence numbers. An account keeps the records of the latest two generations.
 	OrderGeneration = OrderSpan + WindowSize
+	maxTaggedRowsV4 = 120
 )
 
 // OrderTag is a keyed hash of an idempotency key.
@@ -156,9 +157,9 @@ func (c *UnsignedTransaction) validateParts() error {
 		return fmt.Errorf("parts cover %d rows, expected all %d of a packed payment or payout",
 			rowCount, len(c.Outputs))
 	}
-	if rowCount > MaxTaggedRows || len(c.Parts) > MaxParts {
+	if rowCount > maxTaggedRowsV4 || len(c.Parts) > MaxParts {
 		return fmt.Errorf("%d parts have %d rows, the limits are %d and %d",
-			len(c.Parts), rowCount, MaxParts, MaxTaggedRows)
+			len(c.Parts), rowCount, MaxParts, maxTaggedRowsV4)
 	}
 	return nil
 }

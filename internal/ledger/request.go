@@ -11,9 +11,10 @@ import (
 	"github.com/bilvana/mixledger/internal/ledger/codec"
 )
 
-// Sizes that Submission.Encode adds to the transactions' bytes.
+// Sizes that Submission.Encode adds to the transactions' ComputePackedSize.
 const (
-	RequestOverhead = 1
+	// RequestOverhead bounds the first byte and an account below MaxAccounts.
+	RequestOverhead = 1 + 3
 	// CursorSize bounds the addition for an End that is not zero.
 	CursorSize = 2 * binary.MaxVarintLen64
 )
@@ -90,6 +91,8 @@ func (q *Query) Sign(chainID chain.Hash, key ed25519.PrivateKey) []byte {
 // the same whether the owner or a carrier sends it.
 type Submission struct {
 	Transactions []Transaction
+	// Packings is nil, or has the Packing of each transaction. Only Encode reads it.
+	Packings []Packing
 	// HasViewKey says that the account's owner has its view key.
 	HasViewKey bool
 	// End, unless its Count is 0, asks for the page before that position and for no AccountProof.
@@ -102,10 +105,7 @@ func (s Submission) Encode() []byte {
 	if s.End.Count > 0 {
 		buffer = s.End.appendCursor(buffer)
 	}
-	for _, transaction := range s.Transactions {
-		buffer = append(buffer, transaction...)
-	}
-	return buffer
+	return s.appendSubmitted(buffer)
 }
 
 // Request is a decoded submission or query. Its signatures are not verified yet.
@@ -115,10 +115,15 @@ type Request struct {
 	Submission   Submission // zero in a query
 	Sequences    []uint64   // parallel to Submission.Transactions
 	Query        *Query     // nil in a submission
+	// UnpackFailure is set if a transaction is left out because its amounts are unknown. It replaces the answer.
+	UnpackFailure *UnpackFailure
 }
 
-// DecodeRequest decodes a request that may be followed by zero padding. The result aliases data.
-func DecodeRequest(data []byte) (Request, error) {
+// DecodeRequest decodes a request that may be followed by zero padding.
+func DecodeRequest(data []byte) (Request, error) { return DecodeRequestWith(data, nil) }
+
+// DecodeRequestWith is DecodeRequest, and takes the amounts that PackingRecipients omits from source.
+func DecodeRequestWith(data []byte, source AmountSource) (Request, error) {
 	var request Request
 	reader := wire.NewReader(data)
 	flags := reader.Uint8()
@@ -128,7 +133,7 @@ func DecodeRequest(data []byte) (Request, error) {
 		if request.Submission.HasViewKey = hasViewKey; kind != requestSubmission {
 			request.Submission.End = readCursor(reader)
 		}
-		request.readTransactions(reader, data[len(data)-reader.Len():])
+		request.readSubmitted(reader, data[len(data)-reader.Len():], source)
 	case kind >= byte(QueryBalance) && kind <= byte(QueryFind):
 		query := &Query{Kind: QueryKind(kind), HasViewKey: hasViewKey}
 		reader.Fill(query.Key[:])
@@ -142,26 +147,6 @@ func DecodeRequest(data []byte) (Request, error) {
 		return Request{}, fmt.Errorf("ledger: decode request: %w", err)
 	}
 	return request, nil
-}
-
-// readTransactions consumes the transactions at the start of unread, the reader's remaining bytes.
-func (r *Request) readTransactions(reader *wire.Reader, unread []byte) {
-	var contents UnsignedTransaction
-	size := 0
-	for size == 0 || size < len(unread) && unread[size] != 0 {
-		transaction, err := ReadTransaction(unread[size:], &contents)
-		if err == nil && (contents.Kind.GetClass() != ClassAccount || size > 0 && contents.Account != r.Account) {
-			err = errors.New("submission must hold account transactions of one account")
-		}
-		if err != nil {
-			reader.Fail("%v", err)
-			return
-		}
-		r.Account, r.Sequences = contents.Account, append(r.Sequences, contents.Sequence)
-		r.Submission.Transactions = append(r.Submission.Transactions, transaction)
-		size += len(transaction)
-	}
-	r.Transactions = reader.Bytes(size)
 }
 
 // finishPadded is Reader.Finish for a message that is padded with zero bytes.

@@ -6,6 +6,7 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/replica"
 	"github.com/bilvana/mixledger/internal/ledger"
+	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 	"github.com/bilvana/mixledger/internal/mixnet/mix"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 	"github.com/bilvana/mixledger/internal/transport/egress"
@@ -33,12 +34,10 @@ func (n *Node) createMixer() *mix.Mixer {
 	})
 }
 
-func decodeRequests(requests [][]byte) []ledger.Request {
-	decoded := make([]ledger.Request, len(requests))
-	for index, request := range requests {
-		decoded[index], _ = ledger.DecodeRequest(request) // A malformed request gets no answer.
-	}
-	return decoded
+// answerRequests passes the decoded requests to answerBatch, which is that of a State or of a View.
+func (n *Node) answerRequests(encoded [][]byte, answerBatch func([]ledger.Request, ledgerstate.BlockSource, int) [][]byte) [][]byte {
+	requests := n.ledgerState.Load().DecodeRequests(encoded)
+	return ledger.SetUnpackFailures(answerBatch(requests, n.pages.getLocalBlocks(), message.AnswerSize), requests, message.AnswerSize)
 }
 
 // answerFromCommitted answers nothing while the validator is catching up.
@@ -46,20 +45,20 @@ func (n *Node) answerFromCommitted(requests [][]byte) [][]byte {
 	if !n.serving.Load() {
 		return make([][]byte, len(requests))
 	}
-	return n.ledgerState.Load().AnswerBatch(decodeRequests(requests), n.pages.getLocalBlocks(), message.AnswerSize)
+	return n.answerRequests(requests, n.ledgerState.Load().AnswerBatch)
 }
 
 // onExecute lets the mix answer before the votes.
 func (n *Node) onExecute(executed replica.Executed) {
 	n.mixer.SetExecution(executed.Header, func(requests [][]byte) [][]byte {
-		return executed.View.AnswerBatch(decodeRequests(requests), n.pages.getLocalBlocks(), message.AnswerSize)
+		return n.answerRequests(requests, executed.View.AnswerBatch)
 	})
 }
 
 // submitRequests gives the replica the transactions whose delay has ended, and the time at which the mix drains.
 func (n *Node) submitRequests() {
 	var transactions [][]byte
-	requests := decodeRequests(n.mixer.TakeRequests(time.Now()))
+	requests := n.ledgerState.Load().DecodeRequests(n.mixer.TakeRequests(time.Now()))
 	n.queuePageRequests(requests)
 	for _, request := range requests {
 		if len(request.Transactions) > 0 {

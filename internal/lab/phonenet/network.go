@@ -364,14 +364,11 @@ func (n *Network) publishState(id chain.ValidatorID) {
 }
 
 func (n *Network) answerRequests(exit *Validator, encoded [][]byte) [][]byte {
-	requests := make([]ledger.Request, len(encoded))
-	for index, data := range encoded {
-		requests[index], _ = ledger.DecodeRequest(data)
-	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	requests := n.State.DecodeRequests(encoded)
 	n.Requests = append(n.Requests, requests...)
-	answers := n.State.AnswerBatch(requests, n, message.AnswerSize)
+	answers := ledger.SetUnpackFailures(n.State.AnswerBatch(requests, n, message.AnswerSize), requests, message.AnswerSize)
 	for i := range answers {
 		if n.RewriteAnswer != nil {
 			answers[i] = n.RewriteAnswer(requests[i], answers[i])
@@ -408,8 +405,7 @@ func (n *Network) commitBlock() {
 		if directory.Live.Set(chain.ValidatorID(id)); validator.IsDead || validator.IsPartitioned {
 			directory.Live.Clear(chain.ValidatorID(id))
 		}
-		for _, data := range validator.Mixer.TakeRequests(time.Now()) {
-			request, _ := ledger.DecodeRequest(data)
+		for _, request := range n.State.DecodeRequests(validator.Mixer.TakeRequests(time.Now())) {
 			if batch, err := n.State.Check(request.Transactions); err == nil {
 				n.Pool.Add(batch)
 			}

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 
@@ -64,13 +65,14 @@ func TestFormatsAreStable(t *testing.T) {
 
 func TestPacketCapacity(t *testing.T) {
 	available := message.MaxRequestSize - ledger.RequestOverhead
-	single := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Account: ledger.MaxAccounts - 1, Sequence: 1 << 20, Outputs: []ledger.Output{{Recipient: 1<<20 - 1, Amount: 1000}}}
+	single := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Account: ledger.MaxAccounts - 1, Sequence: 100, Outputs: []ledger.Output{{Recipient: 1<<21 - 1, Amount: 1<<14 - 1}}}
 	single.Orders = []ledger.OrderPart{{ID: ledger.OrderID{1}, RowCount: 1}}
-	list := single
-	list.Orders = []ledger.OrderPart{{ID: ledger.OrderID{1}, RowCount: 83, IsList: true}}
-	list.Outputs = slices.Repeat(single.Outputs, 83)
-	if 4*single.ComputeSize() > available || list.ComputeSize() > available {
-		t.Fatalf("single payment has %d bytes and 83 rows have %d, with %d available", single.ComputeSize(), list.ComputeSize(), available)
+	widest := ledger.UnsignedTransaction{Kind: ledger.KindPayout, Sequence: math.MaxUint64, HasSince: true, Since: math.MaxUint64}
+	widest.Outputs = []ledger.Output{{Recipient: math.MaxUint32, Amount: ledger.MaxAmount}}
+	widest.Orders = []ledger.OrderPart{{ID: ledger.OrderID{1}, RowCount: 1, IsList: true, After: math.MaxUint64, Offsets: []uint64{ledger.MaxAmount}}}
+	singleSize, widestSize := single.ComputePackedSize(ledger.PackingComplete), widest.ComputePackedSize(ledger.PackingComplete)
+	if 3*singleSize > available || widestSize+ledger.CursorSize > available {
+		t.Fatalf("a single payment has %d bytes and the widest code %d, with %d available", singleSize, widestSize, available)
 	}
 }
 

@@ -62,6 +62,7 @@ type signingState struct {
 	// sequenceLimit is the first number that must not pay, or 0 before the first proof.
 	sequenceLimit         uint64
 	baseCount, unknownEnd uint64
+	coveredTotal          uint64
 	// isActive reports that the ledger remembers every entry after Base, as long as a number below sequenceLimit is open.
 	isActive       bool
 	isReplaced     bool
@@ -74,6 +75,7 @@ func (b *Book) getSigningState() signingState {
 	state := signingState{
 		baseCount: b.Base.Count, unknownEnd: b.UnknownEnd, isActive: !b.IsTakingOver() && !b.IsUpgrading, isReplaced: b.IsReplaced,
 		hasUnexplained: b.countUnexplained() > 0, hasOldTransaction: slices.ContainsFunc(b.Transactions, (*Transaction).isOld),
+		coveredTotal: b.coveredTotal,
 	}
 	if b.Synchronized {
 		state.sequenceLimit = max(b.BaseSequenceEnd, b.TakeoverSequence) + ledger.WindowSize

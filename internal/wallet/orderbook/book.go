@@ -60,6 +60,8 @@ type Book struct {
 	state   outbox.Lagged[signingState]
 	// hasNewProof is set once Base has reached a proof of this session.
 	hasNewProof bool
+	// enteredTotal sums the own money of this session's orders. The balance covers them while it is at most coveredTotal.
+	enteredTotal, coveredTotal uint64
 }
 
 // Load returns the Book with the stored open orders and transactions, and resumes sending those.
@@ -76,7 +78,7 @@ func Load(config Config, account Account, orders []*Order, transactions []*Trans
 		book.NextSequence = max(book.NextSequence, transaction.Sequence+1)
 	}
 	for _, order := range orders {
-		order.isLoaded = true
+		order.isLoaded, book.enteredTotal = true, order.addOwnMoney(book.enteredTotal)
 	}
 	for _, transaction := range transactions {
 		book.resumeTransaction(transaction)
@@ -87,7 +89,7 @@ func Load(config Config, account Account, orders []*Order, transactions []*Trans
 
 // AddOrder queues a result of PrepareFirstAttempt or PrepareLaterAttempt, whose Number must exceed every earlier one.
 func (b *Book) AddOrder(order *Order) {
-	b.Orders = append(b.Orders, order)
+	b.Orders, b.enteredTotal = append(b.Orders, order), order.addOwnMoney(b.enteredTotal)
 	b.MarkChanged(order)
 }
 

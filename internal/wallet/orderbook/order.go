@@ -134,6 +134,8 @@ type Order struct {
 	OutcomeEnd uint64 `json:"outcome_end,omitempty"`
 	// NeedsProof keeps the order unsigned until a new proof has shown that the wallet is not a stale copy.
 	NeedsProof bool `json:"needs_proof,omitempty"`
+	// NeedsAmounts is set once an exit has failed to unpack rows of the order in ledger.PackingRecipients.
+	NeedsAmounts bool `json:"needs_amounts,omitempty"`
 
 	// IsKeyNew marks a Key that was entered in this session, and that was random or followed Account.AreKeysNew.
 	IsKeyNew bool `json:"-"`
@@ -163,9 +165,11 @@ func DeriveOrderID(accountKey ed25519.PrivateKey, key string) []byte {
 	if id := parseListKey(key); id != nil {
 		return id
 	}
+	firstKey, index := splitSeriesKey(key)
 	hash := hmac.New(sha256.New, accountKey.Seed())
-	hash.Write([]byte("mxl-order-id" + key))
-	return hash.Sum(nil)[:len(ledger.OrderID{})]
+	hash.Write([]byte("mxl-order-id" + firstKey))
+	id := ledger.OrderID(hash.Sum(nil)).Add(index)
+	return id[:]
 }
 
 const listKeyPrefix = "earlier-list-"

@@ -24,7 +24,22 @@ const noPacket = math.MaxUint64
 type draft struct {
 	contents ledger.UnsignedTransaction
 	spans    []Span
+	packing  ledger.Packing
 }
+
+func (d *draft) computeSize() int { return d.contents.ComputePackedSize(d.packing) }
+
+// density is a way to plan a packet. Each is used only if the queue does not fit with the one before it.
+type density int
+
+const (
+	// densitySeparate gives each order its own transaction.
+	densitySeparate density = iota
+	// densityMerged saves a signature for each order.
+	densityMerged
+	// densitySorted also sorts lists and omits a payout's amounts, as packing.go allows.
+	densitySorted
+)
 
 // isDue reports whether the phone is to send order, and no outage delays it.
 func (b *Book) isDue(order *Order) bool {
@@ -65,26 +80,26 @@ func (b *Book) listSignable(packet uint64) (orders []*Order) {
 // HasUnsigned reports whether SignQueued would return an item for an empty packet.
 func (b *Book) HasUnsigned(packet uint64) bool { return len(b.listSignable(packet)) > 0 }
 
-// SignQueued signs the oldest queued rows that fit freeBytes of packet. Each order gets its own transaction, unless
-// the queue then does not fit: merging saves a signature per order.
-func (b *Book) SignQueued(packet uint64, freeBytes int) (items []outbox.Item) {
+// SignQueued signs the oldest queued rows that fit freeBytes of packet. Orders share a transaction if they
+// would otherwise not fit, or would take the repeatBytes that make a lost packet cost only one slot.
+func (b *Book) SignQueued(packet uint64, freeBytes, repeatBytes int) (items []outbox.Item) {
 	orders, state := b.listSignable(packet), b.state.Get(packet)
 	payments := slices.DeleteFunc(slices.Clone(orders), (*Order).IsTakeover)
 	var drafts []*draft
 	if len(payments) > 0 && b.NextSequence < state.sequenceLimit {
 		var isComplete bool
-		if drafts, isComplete = b.planTransactions(payments, packet, freeBytes, false); !isComplete {
-			drafts, _ = b.planTransactions(payments, packet, freeBytes, true)
+		drafts, isComplete = b.planTransactions(payments, packet, freeBytes-repeatBytes, densitySeparate)
+		for level := densityMerged; level <= densitySorted && !isComplete; level++ {
+			drafts, isComplete = b.planTransactions(payments, packet, freeBytes, level)
 		}
 	} else if len(orders) > 0 {
 		// Only an executed transaction raises a limit that unused codes have reached. A cancel pays nothing, so it may exceed it.
-		if cancel := b.newCancel(orders[0], packet); cancel.contents.ComputeSize() <= freeBytes {
+		if cancel := b.newCancel(orders[0], packet); cancel.computeSize() <= freeBytes {
 			drafts = append(drafts, cancel)
 		}
 	}
 	for _, planned := range drafts {
-		transaction := b.addTransaction(planned)
-		items = append(items, outbox.Item{ID: transaction.Sequence, Data: transaction.Signed})
+		items = append(items, b.addTransaction(planned).buildItem())
 	}
 	return items
 }
@@ -92,12 +107,12 @@ func (b *Book) SignQueued(packet uint64, freeBytes int) (items []outbox.Item) {
 // newCancel returns a transaction without outputs, for which the first queued row of order waits.
 func (b *Book) newCancel(order *Order, packet uint64) *draft {
 	contents := ledger.UnsignedTransaction{Kind: ledger.KindCancel, Account: b.Number, Sequence: b.NextSequence}
-	return &draft{contents, []Span{{order.Number, order.findReadyRow(packet), 1}}}
+	return &draft{contents: contents, spans: []Span{{order.Number, order.findReadyRow(packet), 1}}}
 }
 
 // newDraft returns a transaction for order, without rows.
-func (b *Book) newDraft(order *Order, state signingState, sequence uint64) *draft {
-	contents := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Account: b.Number, Sequence: sequence}
+func (b *Book) newDraft(order *Order, state signingState) *draft {
+	contents := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Account: b.Number, Sequence: b.NextSequence}
 	if len(order.PayoutID) > 0 {
 		contents.Kind, contents.Payout = ledger.KindPayout, ledger.PayoutID(order.PayoutID)
 	}
@@ -105,23 +120,32 @@ func (b *Book) newDraft(order *Order, state signingState, sequence uint64) *draf
 	return &draft{contents: contents}
 }
 
-// planTransactions packs the queued rows of orders into freeBytes, and reports whether all of them fit.
-func (b *Book) planTransactions(orders []*Order, packet uint64, freeBytes int, mayMerge bool) (drafts []*draft, isComplete bool) {
+// planTransactions packs the queued rows of orders into freeBytes, and reports whether all of them fit. A packet holds no
+// more rows than one transaction can, since its answer holds their outcomes.
+func (b *Book) planTransactions(orders []*Order, packet uint64, freeBytes int, level density) (drafts []*draft, isComplete bool) {
 	state := b.state.Get(packet)
 	var last *draft
+	rowCount := 0
 	for _, order := range orders {
-		empty := b.newDraft(order, state, 0)
-		for _, index := range order.listReadyRows(packet) {
-			if last != nil && (mayMerge || last.endsWith(order)) && last.canAdd(order, index, empty) {
+		empty := b.newDraft(order, state)
+		if level == densitySorted && len(order.PayoutID) > 0 && !order.NeedsAmounts {
+			empty.packing = ledger.PackingRecipients
+		}
+		for _, index := range order.listReadyRows(packet, level == densitySorted && b.maySortRows(order, state)) {
+			if rowCount++; rowCount > ledger.MaxTaggedRows {
+				return drafts, false
+			}
+			if last != nil && (level >= densityMerged || last.endsWith(order)) && last.canAdd(order, index, empty) {
 				if !last.addRow(order, index, packet, freeBytes) {
 					return drafts, false
 				}
 				continue
 			}
 			if last != nil {
-				freeBytes -= last.contents.ComputeSize()
+				freeBytes -= last.computeSize()
 			}
-			last = b.newDraft(order, state, b.NextSequence+uint64(len(drafts)))
+			last = new(*empty)
+			last.contents.Sequence = b.NextSequence + uint64(len(drafts))
 			if last.contents.Sequence >= state.sequenceLimit || !last.addRow(order, index, packet, freeBytes) {
 				return drafts, false
 			}
@@ -133,13 +157,19 @@ func (b *Book) planTransactions(orders []*Order, packet uint64, freeBytes int, m
 
 // listReadyRows returns the indexes of the rows that packet may hold. Those with After come first, since they need a
 // part of their own.
-func (o *Order) listReadyRows(packet uint64) (indexes []int) {
+func (o *Order) listReadyRows(packet uint64, isSorted bool) (indexes []int) {
 	for index := range o.Rows {
 		if o.Rows[index].isReady(packet) {
 			indexes = append(indexes, index)
 		}
 	}
-	slices.SortStableFunc(indexes, func(a, b int) int { return cmp.Compare(o.Rows[b].After, o.Rows[a].After) })
+	slices.SortStableFunc(indexes, func(a, b int) int {
+		first, second := &o.Rows[a], &o.Rows[b]
+		if !isSorted || first.After != second.After {
+			return cmp.Compare(second.After, first.After)
+		}
+		return cmp.Or(cmp.Compare(first.Recipient, second.Recipient), cmp.Compare(first.Offset, second.Offset))
+	})
 	return indexes
 }
 
@@ -155,8 +185,8 @@ func (d *draft) endsWith(order *Order) bool {
 // canAdd reports whether the draft may get the row at index of order, whose own transaction would start as empty.
 func (d *draft) canAdd(order *Order, index int, empty *draft) bool {
 	own, other := &d.contents, &empty.contents
-	hasRoom := len(own.Outputs) < ledger.MaxTaggedRows && (d.continuesPart(order, index) || len(own.Orders) < ledger.MaxParts)
-	return hasRoom && own.Kind == other.Kind && own.Payout == other.Payout && own.HasSince == other.HasSince && own.Since == other.Since
+	hasRoom := d.continuesPart(order, index) || len(own.Orders) < ledger.MaxParts
+	return hasRoom && d.packing == empty.packing && own.Kind == other.Kind && own.Payout == other.Payout && own.HasSince == other.HasSince && own.Since == other.Since
 }
 
 // addRow appends the row at index of order, unless the transaction would then exceed maxSize.
@@ -171,7 +201,7 @@ func (d *draft) addRow(order *Order, index int, packet uint64, maxSize int) bool
 	if order.IsList {
 		part.Offsets = append(part.Offsets, row.Offset)
 	}
-	if contents.ComputeSize() > maxSize {
+	if contents.ComputePackedSize(d.packing) > maxSize {
 		return false
 	}
 	if last := len(d.spans) - 1; continuesPart && d.spans[last].FirstRow+d.spans[last].RowCount == index {
@@ -203,7 +233,7 @@ func (b *Book) SignCode(order *Order) {
 	}
 	planned := b.newCancel(order, noPacket)
 	if !order.IsTakeover() {
-		planned = b.newDraft(order, b.getSigningState(), b.NextSequence)
+		planned = b.newDraft(order, b.getSigningState())
 		planned.addRow(order, index, noPacket, math.MaxInt)
 	}
 	b.sendTransaction(b.addTransaction(planned))
@@ -226,7 +256,7 @@ func (b *Book) EncodeCancelCode(order *Order) string {
 
 // addTransaction signs a draft that has the next sequence number.
 func (b *Book) addTransaction(planned *draft) *Transaction {
-	transaction := &Transaction{Sequence: planned.contents.Sequence, Spans: planned.spans}
+	transaction := &Transaction{Sequence: planned.contents.Sequence, Spans: planned.spans, Packing: planned.packing}
 	b.Transactions, b.NextSequence = append(b.Transactions, transaction), transaction.Sequence+1
 	b.signTransaction(transaction, &planned.contents)
 	return transaction
@@ -274,7 +304,7 @@ func (b *Book) signTransaction(transaction *Transaction, contents *ledger.Unsign
 func (b *Book) signContents(contents *ledger.UnsignedTransaction, commitment []byte) (ledger.Transaction, ledger.NonceOpening) {
 	signed, opening, err := contents.SignHedged(b.config.ChainID, b.config.Key, nil, commitment)
 	if err != nil {
-		panic(err) // The caller validates every row, and canAdd observes the limits of parts.
+		panic(err) // The caller validates every row, and planTransactions observes the limits of parts.
 	}
 	return signed, opening
 }

@@ -17,6 +17,12 @@ type Transaction struct {
 	Superseded []ledger.Transaction `json:"superseded,omitempty"`
 	// Spans lists the rows that are the outputs, in order. In a ledger.KindCancel they are rows that wait for it.
 	Spans []Span `json:"spans"`
+	// Packing is the form of Signed in a packet. HasUnpackFailure reports an exit's ledger.UnpackFailure of that.
+	Packing          ledger.Packing `json:"packing,omitempty"`
+	HasUnpackFailure bool           `json:"unpack_failed,omitempty"`
+
+	// cancelPacket is the first packet that may depend on HasUnpackFailure.
+	cancelPacket uint64
 }
 
 // CountRows returns the number of rows in Spans.
@@ -66,7 +72,7 @@ func (b *Book) IsSending(sequence uint64) bool {
 
 func (b *Book) sendTransaction(transaction *Transaction) {
 	if !transaction.isOld() && b.IsSending(transaction.Sequence) {
-		b.config.Outbox.Put(outbox.Item{ID: transaction.Sequence, Data: transaction.Signed})
+		b.config.Outbox.Put(transaction.buildItem())
 	}
 }
 
@@ -99,6 +105,9 @@ func (b *Book) checkTransaction(transaction *Transaction) error {
 		if slices.ContainsFunc(rows, func(row Row) bool { return row.Status != StatusSent }) {
 			return errors.New("a row of it does not have the status sent")
 		}
+	}
+	if transaction.Packing > ledger.PackingRecipients {
+		return errors.New("its packing is undefined")
 	}
 	for _, version := range transaction.listVersions() {
 		contents, err := version.Decode()

@@ -12,6 +12,8 @@ import (
 	"cmp"
 	"math"
 	"slices"
+
+	"github.com/bilvana/mixledger/internal/ledger"
 )
 
 // ReplyLag is the distance from a packet to the first one that its reply may affect.
@@ -44,11 +46,22 @@ type Item struct {
 	// ID is unique within the group, and orders it.
 	ID   uint64
 	Data []byte
+	// Packing selects a packet's form of a transaction, which is savedSize bytes shorter than Data.
+	savedSize int
+	Packing   ledger.Packing
 	// HasViewKey is the signer's flag for the submission of a carried item.
 	HasViewKey bool
 	// SendCount counts the packets that held the item since its last progress. A caller that restarts may restore it.
 	SendCount int
 }
+
+// NewTransactionItem returns the item of a well-formed transaction.
+func NewTransactionItem(group Group, id uint64, signed ledger.Transaction, packing ledger.Packing) Item {
+	contents, _ := signed.Decode()
+	return Item{Group: group, ID: id, Data: signed, Packing: packing, savedSize: len(signed) - contents.ComputePackedSize(packing)}
+}
+
+func (i *Item) getSize() int { return len(i.Data) - i.savedSize }
 
 type entry struct {
 	Item
@@ -89,8 +102,9 @@ type Source struct {
 	IsPaused bool
 	// DelayedIDs keeps only those items of OwnGroup out of it.
 	DelayedIDs []uint64
-	// SignItems returns new items of OwnGroup with at most freeBytes in total.
-	SignItems func(freeBytes int) []Item
+	// SignItems returns new items of OwnGroup with at most freeBytes in total. repeatBytes of those would hold the items
+	// that were first sent in the previous packet.
+	SignItems func(freeBytes, repeatBytes int) []Item
 }
 
 func (s Source) isDelayed(e *entry) bool {
@@ -259,10 +273,10 @@ func (o *Outbox) Fill(packet uint64, getCapacity func(Group) int, source Source)
 			if e.lastPacket == packet || source.isDelayed(e) || !matches(e) {
 				continue
 			}
-			if len(e.Data) > capacity {
+			if e.getSize() > capacity {
 				return false
 			}
-			capacity -= len(e.Data)
+			capacity -= e.getSize()
 			if e.lastPacket, e.duePacket, e.SendCount = packet, packet+ReplyLag, e.SendCount+1; e.isBackedOff() {
 				e.duePacket = packet + backoffPackets
 			}
@@ -270,13 +284,20 @@ func (o *Outbox) Fill(packet uint64, getCapacity func(Group) int, source Source)
 		return true
 	}
 	isDue := func(e *entry) bool { return e.duePacket <= packet }
+	isRepeat := func(e *entry) bool { return e.SendCount == 1 }
 	if takeEntries(isDue) && group == OwnGroup && o.unsignedSince != 0 {
-		for _, item := range source.SignItems(capacity) {
+		repeatBytes := 0
+		for _, e := range o.listGroup(group) {
+			if isRepeat(e) && e.lastPacket != packet && !source.isDelayed(e) {
+				repeatBytes += e.getSize()
+			}
+		}
+		for _, item := range source.SignItems(capacity, repeatBytes) {
 			o.Put(item)
 		}
 		takeEntries(isDue)
 	}
-	takeEntries(func(e *entry) bool { return e.SendCount == 1 })
+	takeEntries(isRepeat)
 	takeEntries(func(e *entry) bool { return !e.isBackedOff() })
 
 	if o.lastPacket = packet; group == OwnGroup {

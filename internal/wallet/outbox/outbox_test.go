@@ -18,7 +18,7 @@ type sender struct {
 
 func (s *sender) fillPacket(packet uint64) (sequences []uint64) {
 	source := Source{HasUnsigned: func() bool { return len(s.queuedSizes) > 0 }}
-	source.SignItems = func(freeBytes int) (items []Item) {
+	source.SignItems = func(freeBytes, _ int) (items []Item) {
 		for ; len(s.queuedSizes) > 0 && s.queuedSizes[0] <= freeBytes; s.queuedSizes = s.queuedSizes[1:] {
 			items = append(items, Item{ID: s.nextSequence, Data: make([]byte, s.queuedSizes[0])})
 			freeBytes -= s.queuedSizes[0]

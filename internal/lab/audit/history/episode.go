@@ -22,7 +22,7 @@ const (
 	// maxPackets ends a payment that an adversary keeps from being confirmed.
 	maxPackets            = 400
 	packetCapacity        = message.MaxRequestSize - ledger.RequestOverhead
-	singleTransactionSize = 82
+	singleTransactionSize = 78
 	// lostReplyShare is the share of replies that miss the entry's tick in runs on separate machines.
 	lostReplyShare = 0.002
 	// answerTime is the time from a slot boundary to the reply on the phone. Only the Poisson schedule depends on it.
@@ -208,7 +208,7 @@ func (e *episode) pay(phone int) *payment {
 	var box outbox.Outbox
 	var senders []int // by sequence number: the first realPacket to get it to a proposer, or -1
 	source := outbox.Source{HasUnsigned: func() bool { return len(senders) < count }}
-	source.SignItems = func(freeBytes int) (items []outbox.Item) {
+	source.SignItems = func(freeBytes, _ int) (items []outbox.Item) {
 		for ; len(senders) < count && size <= freeBytes; freeBytes -= size {
 			items, senders = append(items, outbox.Item{ID: uint64(len(senders)), Data: make([]byte, size)}), append(senders, -1)
 		}

@@ -1,6 +1,7 @@
 package phones
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 	"sync"
@@ -12,7 +13,7 @@ import (
 	"github.com/bilvana/mixledger/internal/lab/bench/workload"
 )
 
-// outcomeTable collects what the clients report. A payment's idempotency key is the index of its first row.
+// outcomeTable collects what the clients report. buildOrder's key is the index of the payment's first row.
 type outcomeTable struct {
 	payments []workload.Payment
 	// hasFinalCarried signals that finalCarried has grown.
@@ -24,6 +25,8 @@ type outcomeTable struct {
 	offeredCount   int
 	finalCount     int
 	contradictions []string
+	// drawnKeys maps the results of client.NewKey to the keys of buildOrder.
+	drawnKeys map[string]string
 	// carriedIndexes maps the transaction id of a carried payment to its index.
 	carriedIndexes map[string]int
 	// payerRows holds the payers' final reports of carried payments. A payer that is online may learn an outcome first.
@@ -36,6 +39,7 @@ func newOutcomeTable(payments []workload.Payment) *outcomeTable {
 	return &outcomeTable{
 		payments: payments, outcomes: make([]Outcome, len(payments)),
 		hasFinalCarried: make(chan struct{}, 1), carriedIndexes: map[string]int{}, payerRows: map[int]client.Row{},
+		drawnKeys: map[string]string{},
 	}
 }
 
@@ -47,6 +51,15 @@ func (t *outcomeTable) buildOrder(firstIndex int) client.Order {
 	if t.payments[firstIndex].IsPayout {
 		order.PayoutID = client.DerivePayoutID(workload.PayoutName)
 	}
+	return order
+}
+
+// replaceKey gives a result of buildOrder a key that c draws, as an app does.
+func (t *outcomeTable) replaceKey(c *client.Client, order client.Order) client.Order {
+	key := c.NewKey()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.drawnKeys[key], order.Key = order.Key, key
 	return order
 }
 
@@ -76,7 +89,7 @@ func (t *outcomeTable) recordUpdate(update client.Payment) {
 	now := time.Now()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	firstIndex, err := strconv.Atoi(update.Key)
+	firstIndex, err := strconv.Atoi(cmp.Or(t.drawnKeys[update.Key], update.Key))
 	if err != nil || firstIndex < 0 || firstIndex+len(update.Rows) > len(t.outcomes) {
 		t.contradictions = append(t.contradictions, fmt.Sprintf("a client reports payment %q, which was never offered", update.Key))
 		return

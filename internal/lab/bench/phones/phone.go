@@ -10,10 +10,11 @@ import (
 
 // phone is one wallet. Only the schedule's goroutine changes it; any goroutine may call getHealth.
 type phone struct {
-	config  client.Config
-	link    string
-	store   slowStore
-	packets packetLog
+	config   client.Config
+	outcomes *outcomeTable
+	link     string
+	store    slowStore
+	packets  packetLog
 	// orders holds the calls of Pay that wait for a slow store.
 	orders orderQueue
 	// isOffline is set during an offline period, and crashCount is the number of crashes in effect.
@@ -96,7 +97,7 @@ func (p *phone) offer(order client.Order) error {
 	}
 	p.orderCount++
 	pay := func(c *client.Client) error {
-		if _, err := c.Pay(order); err != nil {
+		if _, err := c.Pay(p.outcomes.replaceKey(c, order)); err != nil {
 			account := p.config.Credentials.Account
 			return fmt.Errorf("phone %d refused a payment of %d rows: %w", account, len(order.Outputs), err)
 		}

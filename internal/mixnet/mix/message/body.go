@@ -11,7 +11,7 @@ import (
 // Every size on a link derives from the first two constants.
 const (
 	// MaxRequestSize is the room for a request, which the mix treats as opaque bytes.
-	MaxRequestSize = 400
+	MaxRequestSize = 240
 	// AnswerSize is the size of every answer. One that is all zeros stands for none.
 	AnswerSize = 480
 
