@@ -59,12 +59,16 @@ func IsReferenceHeader(name string) bool { return referenceHeader.MatchString(no
 // NormalizeReference returns the form in which references are compared.
 func NormalizeReference(text string) string { return strings.ToUpper(amount.NormalizeDigits(text)) }
 
-func newMarkFinder(layout *layout) markFinder {
+// newMarkFinder reserves memory for rowCount payments.
+func newMarkFinder(layout *layout, rowCount int) markFinder {
 	finder := markFinder{columns: make(map[int]*rowGroups), firstRows: make(map[int]map[string]int)}
 	for index, name := range layout.names {
 		if index == layout.reference || IsReferenceHeader(name) {
 			finder.firstRows[index] = make(map[string]int)
 		}
+	}
+	if layout.reference >= 0 { // A header can name any number of other such columns, so only this one is reserved.
+		finder.firstRows[layout.reference] = make(map[string]int, rowCount)
 	}
 	return finder
 }

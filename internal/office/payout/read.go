@@ -63,13 +63,14 @@ func ReadList(data []byte, options Options) (*List, error) {
 	if reader.layout, err = findLayout(tables, options); err != nil {
 		return nil, err
 	}
-	reader.Source, reader.units, reader.marks = reader.layout.source, newUnitFinder(reader.layout, options), newMarkFinder(reader.layout)
+	reader.Source, reader.units = reader.layout.source, newUnitFinder(reader.layout, options)
 	reader.quoteWorksheetName()
 	if reader.layout.table.ExceedsRowCount(reader.layout.headerRow, MaxRowCount) {
 		return nil, errTooManyRows
 	}
 	// For a CSV file the line count bounds the records. Growing the slice took 40% of the time of reading a file.
-	reader.records = make([]record, 0, min(bytes.Count(data, []byte("\n"))+1, len(data)/minRowSize, MaxRowCount))
+	capacity := min(bytes.Count(data, []byte("\n"))+1, len(data)/minRowSize, MaxRowCount)
+	reader.records, reader.marks = make([]record, 0, capacity), newMarkFinder(reader.layout, capacity)
 	if err := reader.collectRecords(); err != nil {
 		return nil, err
 	}
