@@ -265,7 +265,7 @@ type payoutRunCommand struct {
 	Name         string `required:"" help:"Payout name, as approved."`
 	Proposal     string `placeholder:"FILE" help:"Approved proposal, which is submitted first unless it is on the ledger already."`
 	PayerKey     string `placeholder:"FILE" help:"Key of the paying account, if it is not --key."`
-	RowsPerBlock int    `default:"100000" help:"Most rows to submit for one block."`
+	RowsPerBlock int    `default:"250000" help:"Most rows to submit for one block, which also gets at most 1 MiB."`
 	Report       string `placeholder:"FILE" help:"Write each row's proven outcome as CSV or XLSX."`
 	JSON         bool   `help:"Print the subtotals as JSON."`
 	roleFlags

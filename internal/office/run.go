@@ -18,6 +18,9 @@ import (
 // ledger.OutcomeSummary.Expand.
 const maxProvenRows = 320
 
+// DefaultRowsPerBlock is about what maxPendingBytes holds of the smallest rows, so that bytes usually set the pace.
+const DefaultRowsPerBlock = 250_000
+
 // PayoutRun describes one run of an approved payout.
 type PayoutRun struct {
 	Name     string
@@ -25,7 +28,7 @@ type PayoutRun struct {
 	PayerKey ed25519.PrivateKey
 	// Proposal, if set, is the payout's approval, which is submitted first.
 	Proposal *Proposal
-	// RowsPerBlock bounds the rows that await an outcome at one time.
+	// RowsPerBlock bounds the rows that await an outcome at one time, as does maxPendingBytes.
 	RowsPerBlock int
 }
 
@@ -200,7 +203,11 @@ func (r *payoutRunner) signNextRows() ([]signedRows, error) {
 	// The hedge gives two runs with the same payer different transactions, so that each knows which rows it has paid.
 	count, hedge := min(len(r.queue), r.RowsPerBlock), drawSalt()
 	var pending []signedRows
+	signedCount, size := 0, 0
 	for rows := range slices.Chunk(r.queue[:count], maxProvenRows) {
+		if size >= maxPendingBytes {
+			break
+		}
 		contents := ledger.UnsignedTransaction{
 			Kind: ledger.KindPayout, Account: r.statement.Number, Sequence: r.statement.Sequences.End + uint64(len(pending)),
 			Payout: payout.DeriveID(r.Name),
@@ -213,8 +220,9 @@ func (r *payoutRunner) signNextRows() ([]signedRows, error) {
 			return nil, err
 		}
 		pending = append(pending, signedRows{contents.Sequence, transaction, rows})
+		signedCount, size = signedCount+len(rows), size+len(transaction)
 	}
-	r.queue = r.queue[count:]
+	r.queue = r.queue[signedCount:]
 	return pending, nil
 }
 

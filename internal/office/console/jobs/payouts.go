@@ -13,8 +13,6 @@ import (
 	"github.com/bilvana/mixledger/internal/office/payout"
 )
 
-const rowsPerBlock = 100_000
-
 func (a *attempt) checkPayout(ctx context.Context) error {
 	_, err := a.copyPayout(ctx, a.TargetID, nil)
 	return err
@@ -53,7 +51,7 @@ func (a *attempt) copyPayout(ctx context.Context, id int64, fileRows []payout.Ro
 		}
 		return err
 	})
-	run = office.PayoutRun{Name: stored.Name, List: new(payout.List), PayerKey: a.PayerKey, RowsPerBlock: rowsPerBlock}
+	run = office.PayoutRun{Name: stored.Name, List: new(payout.List), PayerKey: a.PayerKey, RowsPerBlock: office.DefaultRowsPerBlock}
 	if err != nil || stored.IsClosed { // The ledger deletes the rows of closed payouts in time.
 		return run, err
 	}
