@@ -48,7 +48,7 @@ verifying. These runs began just after a block, which is the longest wait for th
 
 That is one block for the approval and one for the payments. Both could share a block and save 10 s, but the run could
 then not refuse a wrong file or a short balance before paying. The million rows are paced at 100,000 a block, so that
-one validator's hand-off stays under 1 MiB. Not measured: a payout during the phones' peak load.
+one validator's hand-off stays under 1 MiB. (The pace is [now set in bytes](console-speed.md).) Not measured: a payout during the phones' peak load.
 
 Each approver needs about 0.2 s for 60,000 rows and 3.4 s for a million. Enrolling 60,000 request codes took 49 s at a
 load average of 104.

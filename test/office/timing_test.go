@@ -69,7 +69,9 @@ func TestCommandTimes(t *testing.T) {
 		"supply", "payouts", "balances", "balances --last-height 1", "balances --out balances.xlsx", "account " + recipient, "account " + payer,
 		"payout rows.csv --name week", "payout rows.csv --name week --out rows.xlsx",
 	} {
-		timeCommand("export %s --chain chain", report)
+		if !strings.HasSuffix(report, ".xlsx") || rowCount < 1_000_000 { // A worksheet has 1,048,576 rows.
+			timeCommand("export %s --chain chain", report)
+		}
 	}
 	requireNoError(t, os.RemoveAll(filepath.Join(m.directory, "chain.cache")))
 	t.Log("without the cache:")
