@@ -93,6 +93,12 @@ func InitializeFileStore(directory, passphrase string, initialize func(Store) er
 	})
 }
 
+// HasFileStore reports whether directory holds a wallet whose creation has finished.
+func HasFileStore(directory string) bool {
+	_, err := os.Stat(filepath.Join(directory, keyFileName))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
 // OpenFileStore opens the wallet in directory. If there is none, the error matches fs.ErrNotExist.
 func OpenFileStore(directory, passphrase string) (*FileStore, error) {
 	if _, err := os.Stat(filepath.Join(directory, keyFileName)); err != nil {

@@ -253,6 +253,8 @@ type Health struct {
 	// IsNetworkDown is true once no entry has answered for several seconds. The phone cannot tell a blackout of the
 	// validators from a lack of signal.
 	IsNetworkDown bool `json:"network_down,omitempty"`
+	// NeedsUpdate is true while the network seems to have a format that this release cannot follow. The client keeps trying.
+	NeedsUpdate bool `json:"update_needed,omitempty"`
 	// IsForked is set for good after ErrFork. Outcomes and the balance may then be those of an abandoned chain.
 	IsForked bool `json:"forked,omitempty"`
 	// IsReplaced is set for good after ErrReplaced.

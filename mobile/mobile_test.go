@@ -76,6 +76,10 @@ func TestWalletLifecycle(t *testing.T) {
 		t.Fatalf("account is %q and the token expires at %d", wallet.GetAccount(), wallet.GetTokenExpiry())
 	}
 
+	must(0, wallet.SetCodesOnly(true))
+	requireKind(t, wallet.Start(nil), "not_connected")
+	must(0, wallet.SetCodesOnly(false))
+
 	order, listener := NewOrder("rent"), &recordingListener{make(chan string, 1)}
 	requireKind(t, order.AddRow(ledger.FormatAccount(8)+"1", 5), "invalid_account")
 	requireKind(t, order.AddRow(ledger.FormatAccount(8), -5), "invalid_amount")

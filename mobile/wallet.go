@@ -117,11 +117,32 @@ func (w *Wallet) FinishEnrolment(grant string) error {
 // SetCarriedListener replaces the listener for carried codes. listener may be nil.
 func (w *Wallet) SetCarriedListener(listener CarriedListener) { w.carriedListener.Store(&listener) }
 
-// Start connects and begins the cover traffic. listener may be nil.
+// IsCodesOnly reports whether SetCodesOnly has forbidden connecting.
+func (w *Wallet) IsCodesOnly() bool {
+	w.mutex.RLock()
+	defer w.mutex.RUnlock()
+	return w.unlocked != nil && w.unlocked.Settings.GetMode() == wallet.ModeCodes
+}
+
+// SetCodesOnly stores whether the wallet never connects. Setting it stops the wallet. Before clearing it, warn the user
+// that one connection can link the phone to the account and its earlier payments.
+func (w *Wallet) SetCodesOnly(isCodesOnly bool) error {
+	return exportError(w.callLocked(func() error {
+		if !isCodesOnly {
+			return w.unlocked.Settings.SaveMode(wallet.ModeConnected)
+		}
+		return errors.Join(w.closeSession(), w.unlocked.Settings.SaveMode(wallet.ModeCodes))
+	}))
+}
+
+// Start connects and begins the cover traffic, unless IsCodesOnly. listener may be nil.
 func (w *Wallet) Start(listener Listener) error {
 	return exportError(w.callLocked(func() error {
 		if w.session != nil && !w.session.IsOffline {
 			return errAlreadyStarted
+		}
+		if w.unlocked.Settings.GetMode() == wallet.ModeCodes {
+			return wallet.ErrCodesOnly
 		}
 		return w.replaceSession(false, listener)
 	}))

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"go/build"
 	"go/parser"
 	"go/token"
 	"io/fs"
@@ -42,5 +43,29 @@ func checkImporters(t *testing.T, part string, exempt *regexp.Regexp) {
 	})
 	if err != nil || checkedCount < 100 {
 		t.Fatalf("checked %d files; error %v", checkedCount, err)
+	}
+}
+
+// A phone's binary is this package and its imports. Of the office it needs only the formats of codes and files.
+func TestWalletProgramImportsNoServer(t *testing.T) {
+	forbidden := regexp.MustCompile(`^internal/(node|consensus|lab|office|ledger/(state|system)|storage/(store|history)|transport/mesh|mixnet/mix$)`)
+	allowed := regexp.MustCompile(`^internal/office/(enrolment|payout|sheet)$`)
+	isListed := map[string]bool{}
+	for pending := []string{"internal/wallet/walletweb"}; len(pending) > 0; pending = pending[1:] {
+		parsed, err := build.ImportDir("../../"+pending[0], 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, path := range parsed.Imports {
+			name, isOwn := strings.CutPrefix(path, "github.com/bilvana/mixledger/")
+			if isOwn && forbidden.MatchString(name) && !allowed.MatchString(name) {
+				t.Errorf("%s imports %s", pending[0], name)
+			} else if isOwn && !isListed[name] {
+				isListed[name], pending = true, append(pending, name)
+			}
+		}
+	}
+	if !isListed["client"] {
+		t.Fatalf("found the packages %v, expected client among them", isListed)
 	}
 }

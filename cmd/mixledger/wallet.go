@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/netip"
 	"os"
 	"path/filepath"
 
@@ -14,10 +13,10 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/wallet"
-	"github.com/bilvana/mixledger/internal/wallet/walletweb"
+	"github.com/bilvana/mixledger/internal/wallet/locale"
 )
 
-const minPassphraseLength = 8
+const passphraseVariable = "MIXLEDGER_PASSPHRASE" //nolint:gosec // It is the variable's name.
 
 type walletCommand struct {
 	Create        walletCreateCommand        `cmd:"" help:"Make a new wallet and its keys."`
@@ -26,7 +25,8 @@ type walletCommand struct {
 	Accept        walletAcceptCommand        `cmd:"" help:"Store the account number and device token from a registrar's grant."`
 	Rosters       walletRostersCommand       `cmd:"" help:"Import the published roster changes, if no known validator answers."`
 	Phrase        walletPhraseCommand        `cmd:"" help:"Print the recovery phrase."`
-	Run           walletRunCommand           `cmd:"" help:"Connect, send cover traffic and serve the wallet page until interrupted."`
+	Run           walletRunCommand           `cmd:"" help:"Serve the wallet page until interrupted. The page sets up a new wallet too."`
+	Mode          walletModeCommand          `cmd:"" help:"Print or store whether the wallet connects."`
 	Pay           walletPayCommand           `cmd:"" help:"Pay one account, or sign the code for a seller's request."`
 	PayList       walletPayListCommand       `cmd:"" help:"Pay the rows of a CSV or XLSX file through the running wallet."`
 	Sell          walletSellCommand          `cmd:"" help:"Start a sale and print its request."`
@@ -50,14 +50,14 @@ type walletFlag struct {
 
 // readPassphrase takes the passphrase from the environment, for scripts, or else asks for it.
 func readPassphrase(ctx context.Context, isNew bool) (passphrase string, err error) {
-	passphrase, isSet := os.LookupEnv("MIXLEDGER_PASSPHRASE")
+	passphrase, isSet := os.LookupEnv(passphraseVariable)
 	if !isSet {
 		if passphrase, err = console.ReadSecret(ctx, "Passphrase"); err != nil {
 			return "", err
 		}
 	}
-	if isNew && len([]rune(passphrase)) < minPassphraseLength {
-		return "", fmt.Errorf("passphrase must have at least %d characters", minPassphraseLength)
+	if err := wallet.CheckNewPassphrase(passphrase); isNew && err != nil {
+		return "", err
 	}
 	if isNew && !isSet && console.IsInteractive() {
 		if repeated, err := console.ReadSecret(ctx, "Passphrase again"); err != nil || repeated != passphrase {
@@ -179,20 +179,25 @@ func (c *walletPhraseCommand) Run(ctx context.Context) error {
 	})
 }
 
-type walletRunCommand struct {
-	Listen  netip.AddrPort `default:"127.0.0.1:0" help:"Loopback address of the page; port 0 selects a free one."`
-	Offline bool           `help:"Send nothing. Codes, receipts and the history still work."`
+type walletModeCommand struct {
+	Mode string `arg:"" optional:"" enum:",connected,background,codes" default:"" help:"connected; background, which also checks for money; or codes, which never connects."`
+	Yes  bool   `help:"Leave the mode codes without asking."`
 	walletFlag
 }
 
-func (c *walletRunCommand) Run(ctx context.Context) error {
-	unlocked, err := c.unlockWallet(ctx)
-	if err != nil {
+func (c *walletModeCommand) Run(ctx context.Context) error {
+	return c.useWallet(ctx, func(unlocked *wallet.Wallet) (err error) {
+		if mode := wallet.Mode(c.Mode); mode != "" {
+			if unlocked.Settings.GetMode() == wallet.ModeCodes && mode != wallet.ModeCodes {
+				err = console.Confirm(ctx, locale.English.Format("mode.leaving_codes")+" Connect?", c.Yes)
+			}
+			if err == nil {
+				err = unlocked.Settings.SaveMode(mode)
+			}
+		}
+		fmt.Fprintln(standardOutput, unlocked.Settings.GetMode())
 		return err
-	}
-	return walletweb.Run(ctx, unlocked, walletweb.Options{Address: c.Listen, IsOffline: c.Offline, OnReady: func(url string) {
-		fmt.Fprintf(standardOutput, "Account %s is running. Open this address, and show it to nobody:\n%s\n", ledger.FormatAccount(unlocked.Credentials.Account), url)
-	}})
+	})
 }
 
 type walletWipeCommand struct {

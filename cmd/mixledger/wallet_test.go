@@ -108,11 +108,13 @@ func (s *walletShell) startOfflineWallet(directory string, account uint32) {
 	credentials := client.NewCredentials()
 	credentials.Account, credentials.Enrolled, credentials.Token = account, true, make([]byte, token.Size)
 	unlocked, err := wallet.Create(directory, s.genesis, "test passphrase", credentials)
+	s.requireNoError(errors.Join(err, unlocked.Close()))
+	process, err := wallet.OpenProcess(s.t.Context(), wallet.ProcessConfig{Directory: directory, Passphrase: "test passphrase", IsOffline: true})
 	s.requireNoError(err)
 	results := make(chan error, 2)
 	go func() {
-		results <- walletweb.Run(s.t.Context(), unlocked, walletweb.Options{
-			Address: netip.MustParseAddrPort("127.0.0.1:0"), IsOffline: true, OnReady: func(string) { results <- nil },
+		results <- walletweb.Run(s.t.Context(), process, walletweb.Options{
+			Address: netip.MustParseAddrPort("127.0.0.1:0"), OnReady: func(string) { results <- nil },
 		})
 	}()
 	s.requireNoError(<-results)
@@ -124,7 +126,10 @@ func TestWalletRestoresFromAPhraseOnSeveralLines(t *testing.T) {
 	shell.requireRefusal("phrase", "no wallet in")
 	shell.requireSuccess("create", "Created wallet")
 	shell.requireRefusal("create", "not empty")
-	shell.requireRefusal("run", "no device token")
+	shell.requireSuccess("mode codes", "codes")
+	shell.requireRefusal("mode connected", "not confirmed")
+	shell.requireSuccess("mode", "codes")
+	shell.requireSuccess("mode background --yes", "background")
 	shell.requireRefusal("status", "is not running")
 	phrase := shell.requireSuccess("phrase")
 	shell.requireRefusal("wipe", "not confirmed")

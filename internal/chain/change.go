@@ -79,6 +79,13 @@ func ReadRosterChange(reader *wire.Reader) RosterChange {
 	return c
 }
 
+// startsUnknownFormat reports whether reader is at a RosterChange that restarts the chain in a format after
+// CurrentFormat. Later releases must keep these first six bytes, and the BlockProof before them in a Transition.
+func startsUnknownFormat(reader *wire.Reader) bool {
+	reader.Uint32()
+	return reader.Uint8() == restartChangeMarker && Format(reader.Uint8()) > CurrentFormat
+}
+
 // SignBytes returns the message that approves the change.
 func (c RosterChange) SignBytes(chainID Hash) []byte {
 	return BuildSignBytes(chainID, "roster change", c.Append(nil))

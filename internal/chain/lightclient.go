@@ -53,6 +53,7 @@ type LightClient struct {
 	active, next MixKeyTable
 	ahead        *BlockProof // the latest proof that returned ErrRosterBehind
 	download     download
+	needsUpdate  bool
 }
 
 // NewLightClient returns a client at height 0.
@@ -148,12 +149,16 @@ func (c *LightClient) DiscardUnverified() { c.ahead, c.download = nil, download{
 func (c *LightClient) AddTransition(object []byte) error {
 	transition, err := wire.Decode(object, ReadTransition)
 	if err != nil {
+		reader := wire.NewReader(object)
+		ReadBlockProof(reader)
+		c.needsUpdate = c.needsUpdate || startsUnknownFormat(reader) && c.CheckTransitionPrefix(object) == nil
 		return err
 	}
 	c.rosters, err = c.rosters.Extend(c.verifier.scheme, c.verifier.genesis.ID(), transition)
 	if err != nil {
 		return err
 	}
+	c.needsUpdate = false
 	c.adoptHeader(transition.Proof.Header)
 	if ahead := c.ahead; ahead != nil && ahead.Header.RosterEpoch <= c.rosters.Roster.Epoch {
 		c.ahead = nil
@@ -161,6 +166,10 @@ func (c *LightClient) AddTransition(object []byte) error {
 	}
 	return nil
 }
+
+// NeedsUpdate reports whether a certified header ends the current roster with a change into a format that this release
+// does not know. Only the header is verified, so a faulty source can cause it until an honest one supplies the change.
+func (c *LightClient) NeedsUpdate() bool { return c.needsUpdate }
 
 // CheckTransitionPrefix returns an error unless prefix starts with a certified header that ends the current roster, as
 // an argument of AddTransition must.

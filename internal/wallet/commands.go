@@ -104,7 +104,9 @@ func (s *Session) executeCommand(command Command) (reply Reply, err error) {
 		snapshot := s.GetSnapshot()
 		reply.Text = snapshot.FormatBalance() + snapshot.FormatActivity()
 	case ActionRefresh:
-		err = s.Client.RequestIncoming()
+		if err = ErrCodesOnly; !s.isCodesOnly() {
+			err = s.Client.RequestIncoming()
+		}
 	case ActionSignBalanceCode:
 		reply.Code, err = s.SignQueryCode()
 	case ActionPay:

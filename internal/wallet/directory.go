@@ -31,6 +31,7 @@ type Wallet struct {
 	Directory   string
 	Currency    amount.Currency
 	Credentials client.Credentials
+	Settings    *Settings
 
 	network *client.Network
 	store   *client.FileStore
@@ -39,6 +40,16 @@ type Wallet struct {
 // Create makes a wallet in directory, which must be absent, empty, or left by an interrupted Create. genesisData is
 // the contents of genesis.json.
 func Create(directory string, genesisData []byte, passphrase string, credentials client.Credentials) (*Wallet, error) {
+	return createWithSettings(directory, genesisData, passphrase, credentials, storedSettings{})
+}
+
+func getStorePath(directory string) string { return filepath.Join(directory, storeName) }
+
+func readGenesis(directory string) ([]byte, error) {
+	return os.ReadFile(filepath.Join(directory, genesisName))
+}
+
+func createWithSettings(directory string, genesisData []byte, passphrase string, credentials client.Credentials, settings storedSettings) (*Wallet, error) {
 	wallet, genesisID, err := loadGenesis(directory, genesisData)
 	if err != nil {
 		return nil, err
@@ -51,12 +62,13 @@ func Create(directory string, genesisData []byte, passphrase string, credentials
 		return nil, err
 	}
 	wallet.Credentials = credentials
-	wallet.store, err = client.InitializeFileStore(filepath.Join(directory, storeName), passphrase, func(store client.Store) error {
+	wallet.store, err = client.InitializeFileStore(getStorePath(directory), passphrase, func(store client.Store) error {
+		wallet.Settings = &Settings{store: store, stored: settings}
 		return errors.Join(
 			removeEntries(directory, genesisName),
 			vfs.CreateFile(filepath.Join(directory, genesisName), genesisData, 0o600),
 			store.Commit(map[string][]byte{genesisRecord: genesisID[:]}),
-			client.SaveCredentials(store, credentials),
+			wallet.Settings.saveEnrolment(credentials, ""),
 		)
 	})
 	if errors.Is(err, client.ErrStoreExists) || errors.Is(err, client.ErrStoreInUse) {
@@ -101,9 +113,12 @@ func loadGenesis(directory string, genesisData []byte) (*Wallet, chain.Hash, err
 	return &Wallet{Directory: directory, Currency: amount.GetCurrency(genesis), network: network}, genesis.ID(), nil
 }
 
+// IsCreated reports whether directory holds a wallet whose creation has finished.
+func IsCreated(directory string) bool { return client.HasFileStore(getStorePath(directory)) }
+
 // CheckExists returns an error with a remedy unless directory holds a wallet.
 func CheckExists(directory string) error {
-	_, err := os.Stat(filepath.Join(directory, storeName))
+	_, err := os.Stat(getStorePath(directory))
 	if errors.Is(err, fs.ErrNotExist) {
 		return WithKind(KindNoWallet, fmt.Errorf("no wallet in %s; pass --wallet, or make one with mixledger wallet create", directory))
 	}
@@ -112,7 +127,7 @@ func CheckExists(directory string) error {
 
 // Unlock opens the wallet in directory.
 func Unlock(directory, passphrase string) (*Wallet, error) {
-	genesisData, err := os.ReadFile(filepath.Join(directory, genesisName))
+	genesisData, err := readGenesis(directory)
 	if err != nil {
 		return nil, err
 	}
@@ -120,7 +135,7 @@ func Unlock(directory, passphrase string) (*Wallet, error) {
 	if err != nil {
 		return nil, err
 	}
-	if wallet.store, err = client.OpenFileStore(filepath.Join(directory, storeName), passphrase); err != nil {
+	if wallet.store, err = client.OpenFileStore(getStorePath(directory), passphrase); err != nil {
 		return nil, err
 	}
 	records, err := wallet.store.Load()
@@ -129,6 +144,9 @@ func Unlock(directory, passphrase string) (*Wallet, error) {
 	}
 	if err == nil {
 		wallet.Credentials, err = client.LoadCredentials(wallet.store)
+	}
+	if err == nil {
+		wallet.Settings, err = loadSettings(wallet.store)
 	}
 	if err != nil {
 		return nil, errors.Join(err, wallet.Close())
@@ -148,7 +166,7 @@ func Wipe(directory string) error {
 	if err := CheckExists(directory); err != nil {
 		return err
 	}
-	if err := client.ClearFileStore(filepath.Join(directory, storeName)); err != nil {
+	if err := client.ClearFileStore(getStorePath(directory)); err != nil {
 		return err
 	}
 	if err := removeEntries(directory, genesisName, socketName, storeName); err != nil {
@@ -166,12 +184,12 @@ func (w *Wallet) BeginEnrolment(invitation string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return request, w.saveCredentials(credentials)
+	return request, w.saveCredentials(credentials, request)
 }
 
 // saveCredentials changes w.Credentials only once credentials are durable.
-func (w *Wallet) saveCredentials(credentials client.Credentials) error {
-	if err := client.SaveCredentials(w.store, credentials); err != nil {
+func (w *Wallet) saveCredentials(credentials client.Credentials, request string) error {
+	if err := w.Settings.saveEnrolment(credentials, request); err != nil {
 		return err
 	}
 	w.Credentials = credentials
@@ -184,16 +202,16 @@ func (w *Wallet) FinishEnrolment(code string) error {
 	if err := credentials.FinishEnrolment(w.network, code); err != nil {
 		return err
 	}
-	return w.saveCredentials(credentials)
+	return w.saveCredentials(credentials, "")
 }
 
 // Connect opens a session with config, which is GetClientConfig's with the caller's callbacks. Unless config is
-// offline, this starts the cover traffic.
+// offline or the mode is ModeCodes, this starts the cover traffic.
 func (w *Wallet) Connect(config client.Config) (*Session, error) {
 	if len(w.Credentials.Token) == 0 {
 		return nil, WithKind(KindNotEnrolled, errors.New("wallet has no device token; answer a registrar's invitation with a request, and accept the grant"))
 	}
-	return OpenSession(config, w.Currency)
+	return openWithSettings(config, w.Currency, w.Settings)
 }
 
 // GetClientConfig returns the arguments with which Connect opens the client by default.

@@ -48,6 +48,7 @@ func TestEnrolmentCanBeRepeatedAfterAFailedSave(t *testing.T) {
 		t.Fatalf("the failed save has the error %v, and Enrolled is %t", err, wallet.Credentials.Enrolled)
 	}
 	wallet.store = must(client.OpenFileStore(filepath.Join(wallet.Directory, storeName), "passphrase"))
+	wallet.Settings.store = wallet.store
 	requireNoError(t, wallet.FinishEnrolment(grant))
 	requireNoError(t, wallet.Close())
 }

@@ -46,6 +46,7 @@ const (
 	KindInvalidGenesis  ErrorKind = "invalid_genesis"
 	KindInvalidProof    ErrorKind = "invalid_proof"
 	KindNoReceipt       ErrorKind = "no_receipt"
+	KindWrongPIN        ErrorKind = "wrong_pin"
 	KindOther           ErrorKind = "other"
 )
 

@@ -90,8 +90,12 @@ func (s Snapshot) DescribeConnection() string {
 	switch health := s.Health; {
 	case s.DescribeStop() != "":
 		return s.DescribeStop()
+	case s.IsCodesOnly:
+		return s.translate("connection.codes_only")
 	case s.IsOffline:
 		return s.translate("connection.offline")
+	case health.NeedsUpdate:
+		return s.translate("connection.update_needed")
 	case health.IsNetworkDown:
 		return s.translate("connection.network_down")
 	case health.Problem != "" && health.Ready:
@@ -113,8 +117,11 @@ func (s Snapshot) DescribeConnection() string {
 func (s Snapshot) DescribeTokenExpiry() string {
 	const reminderPeriod = 30 * 24 * time.Hour
 	now := cmp.Or(s.Health.NetworkTime, time.Now()) // No entry tells its time to a phone with an expired token.
-	if s.TokenExpiry.IsZero() || s.TokenExpiry.Sub(now) > reminderPeriod {
+	if s.IsCodesOnly || s.TokenExpiry.IsZero() || s.TokenExpiry.Sub(now) > reminderPeriod {
 		return ""
+	}
+	if !now.Before(s.TokenExpiry) {
+		return s.translate("token_expired")
 	}
 	return s.translate("token_expiry", s.TokenExpiry.UTC().Format(time.DateOnly))
 }

@@ -156,6 +156,9 @@ func (s *Session) payLocked(order Order) (client.Payment, error) {
 	if retry, found := s.findSaleRetry(order); found {
 		return retry, nil
 	}
+	if s.isCodesOnly() && !order.IsCarried {
+		return client.Payment{}, ErrCodesOnly
+	}
 	if order.Payout != "" && !slices.Contains(s.getState().PayoutNames, order.Payout) {
 		if err := s.updateState(func(state *localState) {
 			state.PayoutNames = appendBounded(state.PayoutNames, order.Payout, maxPayoutNames)

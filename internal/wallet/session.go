@@ -62,6 +62,7 @@ type Session struct {
 	Network  *client.Network
 	Account  uint32
 	Currency amount.Currency
+	Settings *Settings
 	// TokenExpiry is the end of the device token's validity.
 	TokenExpiry time.Time
 	// IsOffline is set if the client sends nothing.
@@ -86,7 +87,8 @@ type Session struct {
 type localState struct {
 	Sales       []saleRecord `json:"sales,omitempty"`        // oldest first
 	PayoutNames []string     `json:"payout_names,omitempty"` // as typed; the ledger knows only their hashes
-	Language    string       `json:"language,omitempty"`     // of the page; empty follows the browser
+	// Language is what version 0.4.0 or earlier stored. It applies until there is a settingsRecord.
+	Language string `json:"language,omitempty"`
 	// Accepted holds the arrivals that sales have accepted. It can outlast those sales.
 	Accepted []client.IncomingPayment `json:"accepted,omitempty"`
 	// Spent holds what identifies the payments of the paid codes that were discarded with their sales.
@@ -97,10 +99,19 @@ type localState struct {
 
 // OpenSession opens the client that config describes.
 func OpenSession(config client.Config, currency amount.Currency) (*Session, error) {
+	settings, err := loadSettings(config.Store)
+	if err != nil {
+		return nil, err
+	}
+	return openWithSettings(config, currency, settings)
+}
+
+func openWithSettings(config client.Config, currency amount.Currency, settings *Settings) (*Session, error) {
+	config.Offline = config.Offline || settings.GetMode() == ModeCodes
 	session := &Session{
 		mayHaveUnfundedPayouts: config.Network.MayHaveUnfundedPayouts(),
 
-		Network: config.Network, Account: config.Credentials.Account, Currency: currency,
+		Network: config.Network, Account: config.Credentials.Account, Currency: currency, Settings: settings,
 		TokenExpiry: config.Credentials.GetTokenExpiry(), IsOffline: config.Offline, store: config.Store,
 		historyLimit: cmp.Or(config.HistoryLimit, client.DefaultHistoryLimit),
 	}
@@ -169,13 +180,7 @@ func appendBounded[T any](values []T, value T, limit int) []T {
 	return append(values[:len(values):len(values)], value)
 }
 
-// GetLanguage returns the tag of the language that the user chose for the page, or nothing.
-func (s *Session) GetLanguage() string { return s.getState().Language }
-
-// SaveLanguage stores the result of GetLanguage.
-func (s *Session) SaveLanguage(tag string) error {
-	return s.updateState(func(state *localState) { state.Language = tag })
-}
+func (s *Session) isCodesOnly() bool { return s.IsOffline && s.Settings.GetMode() == ModeCodes }
 
 // Snapshot is everything that a wallet shows. Reading it sends nothing.
 type Snapshot struct {
@@ -186,6 +191,7 @@ type Snapshot struct {
 	Currency    amount.Currency          `json:"currency"`
 	TokenExpiry time.Time                `json:"token_expiry"`
 	IsOffline   bool                     `json:"offline,omitempty"`
+	IsCodesOnly bool                     `json:"codes_only,omitempty"` // in ModeCodes
 	Balance     client.Balance           `json:"balance"`
 	Health      client.Health            `json:"health"`
 	PayoutNames []string                 `json:"payout_names,omitempty"`
@@ -211,7 +217,8 @@ func (s *Session) GetSnapshot() Snapshot {
 func (s *Session) GetOverview() Snapshot {
 	return Snapshot{
 		Account: ledger.FormatAccount(s.Account), Currency: s.Currency, TokenExpiry: s.TokenExpiry, IsOffline: s.IsOffline,
-		Balance: s.Client.GetBalance(), Health: s.Client.GetHealth(), PayoutNames: s.getState().PayoutNames,
+		IsCodesOnly: s.isCodesOnly(),
+		Balance:     s.Client.GetBalance(), Health: s.Client.GetHealth(), PayoutNames: s.getState().PayoutNames,
 		HasCodeQueue: s.hasCodeQueue(), MayHaveUnfundedPayouts: s.mayHaveUnfundedPayouts, LaterKeys: s.getLaterKeys(),
 	}
 }

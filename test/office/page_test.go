@@ -158,11 +158,9 @@ func TestEndToEndWalletPage(t *testing.T) {
 	t.Parallel()
 	m := startNetwork(t, 4, 5, getFastParameters())
 	payer, shop := m.createFundedWallet("payer", 0), ledger.FormatAccount(1)
-	payerProcess, url := m.startWallet("payer")
+	_, url := m.startWallet("payer")
 	p := startPhone(t, url)
-	p.waitForText("home-new", "Check my money", "Not checked yet", payer)
-	p.tapTwice("#refresh")
-	p.waitForText("home-balance", "1\u00a0000.00 XTS", "Verified")
+	p.waitForText("home-balance", "1\u00a0000.00 XTS", "Verified", payer)
 
 	p.enterPayment("2"+shop[1:], "12,50")
 	p.waitForText("pay-mistyped", "mistyped")
@@ -244,7 +242,6 @@ func TestEndToEndWalletPage(t *testing.T) {
 	p.waitForText("wipe", "To erase it, type")
 	p.tapTwice("form button")
 	p.waitForText("wiped", "Erased")
-	requireNoError(t, payerProcess.Wait())
 	if _, err := os.Stat(filepath.Join(m.directory, "payer")); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("the wallet directory remains: %v", err)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/bilvana/mixledger/internal/base/textfile"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/amount"
+	"github.com/bilvana/mixledger/internal/office/sheet"
 )
 
 // Limits on one payout file.
@@ -49,6 +50,8 @@ type Options struct {
 	IsForm bool
 	// IsTextReference refuses a reference that a workbook stores as a number, and so without leading zeros or a 16th digit.
 	IsTextReference bool
+	// EditRow, if not nil, gets each row below the header with the indexes of its two columns. Its result is read instead.
+	EditRow func(row sheet.Row, accountColumn, amountColumn int) sheet.Row
 }
 
 func (o Options) selectRemedy(forCommand, forForm string) string {

@@ -168,6 +168,9 @@ func (r *listReader) collectRecords() error {
 		if err != nil {
 			return err
 		}
+		if r.options.EditRow != nil && row.Number > layout.headerRow {
+			row = r.options.EditRow(row, layout.account, layout.amount)
+		}
 		current := record{number: row.Number, account: row.GetCell(layout.account), amount: row.GetCell(layout.amount), reference: row.GetCell(layout.reference)}
 		switch {
 		case row.Number < layout.headerRow && hasAccount(current.account) && mayBeAmount(current.amount):

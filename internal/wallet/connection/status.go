@@ -15,6 +15,7 @@ const commitAllowance = 2000 * time.Millisecond
 type Status struct {
 	Connected, Ready bool
 	IsNetworkDown    bool
+	NeedsUpdate      bool
 	Problem          string
 	Entry            int
 	UsesFallback     bool
@@ -62,6 +63,7 @@ func (c *Connection) GetStatus() Status {
 	defer c.mutex.Unlock()
 	now, state := time.Now(), &c.entries
 	status := Status{Height: c.lightClient.Header().Height, PathHealth: c.replies.computeHealth(), Usage: c.usage}
+	status.NeedsUpdate = c.lightClient.NeedsUpdate()
 	if current := state.current; current != nil {
 		status.FirstSessionAt = c.firstSessionAt
 		status.Connected, status.Entry = c.socket != nil && state.mode != searchBackups, int(current.entry)

@@ -9,13 +9,17 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/office/payout"
 	"github.com/bilvana/mixledger/internal/wallet"
 )
 
-const maxDrafts = 16
+const (
+	maxDrafts            = 16
+	authorizationTimeout = 10 * time.Minute
+)
 
 // draft carries a post's input and result to the page that it redirects to. It never changes once stored, so a
 // confirmation pays exactly what its review showed.
@@ -28,13 +32,27 @@ type draft struct {
 	Source string   // the cells that a list was read from
 	Notes  []string // from reading a list
 
+	Names rowNames
+	// Confirmation is the review's form, without its PIN, and AuthorizedAt the time at which that PIN was right.
+	Confirmation url.Values
+	AuthorizedAt time.Time
+
+	EditableRows        []fileRow
 	File                upload
 	Worksheets, Columns []string // to choose from
 	Ambiguities         []payout.Ambiguity
 	NeedsTotal          bool
 
+	// Restored holds the credentials of a recovery phrase until the wallet is created.
+	Restored *client.Credentials
+
 	Code    string
 	Receipt *client.Receipt
+}
+
+// IsAuthorized reports whether the PIN for the draft's order is recent enough for a further question or a wait.
+func (d draft) IsAuthorized() bool {
+	return !d.AuthorizedAt.IsZero() && time.Since(d.AuthorizedAt) < authorizationTimeout
 }
 
 type upload struct {
@@ -54,6 +72,12 @@ func (c *draftCache) add(added draft) (id string) {
 	added.ID = rand.Text()
 	c.drafts = append(slices.Delete(c.drafts, 0, max(0, len(c.drafts)+1-maxDrafts)), added)
 	return added.ID
+}
+
+func (c *draftCache) removeAll() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.drafts = nil
 }
 
 // find returns the draft that request names, or the zero value.

@@ -29,7 +29,6 @@ func must[T any](value T, err error) T {
 type testPage struct {
 	*Server
 	t          testing.TB
-	wipeCount  int
 	language   string // the browser's Accept-Language
 	path, body string // of the current page
 }
@@ -37,8 +36,8 @@ type testPage struct {
 func openPage(t testing.TB, config client.Config) *testPage {
 	session := must(wallet.OpenSession(config, amount.Currency{Code: "XTS", Decimals: 2}))
 	t.Cleanup(func() { _ = session.Client.Close() })
-	page := &testPage{t: t}
-	page.Server = NewServer(session, "127.0.0.1:8000", func() error { page.wipeCount++; return nil })
+	page := &testPage{t: t, Server: newServer(new(wallet.Process), "127.0.0.1:8000")}
+	page.session = session
 	return page
 }
 
@@ -75,7 +74,20 @@ func (p *testPage) serveRequest(request *http.Request) *httptest.ResponseRecorde
 // openPath loads a page, which must show each expected text.
 func (p *testPage) openPath(path string, expected ...string) {
 	p.t.Helper()
-	response := p.serveRequest(httptest.NewRequest(http.MethodGet, p.GetURL()+path, nil))
+	p.loadPath(path, "", expected)
+}
+
+// updatePath is openPath for the page's script.
+func (p *testPage) updatePath(path string) {
+	p.t.Helper()
+	p.loadPath(path, "1", nil)
+}
+
+func (p *testPage) loadPath(path, liveUpdate string, expected []string) {
+	p.t.Helper()
+	request := httptest.NewRequest(http.MethodGet, p.GetURL()+path, nil)
+	request.Header.Set(liveUpdateHeader, liveUpdate)
+	response := p.serveRequest(request)
 	if p.path, p.body = path, response.Body.String(); response.Code == http.StatusInternalServerError || strings.Contains(p.body, p.secret) {
 		p.t.Fatalf("%s failed, or holds the secret:\n%s", path, p.body)
 	}

@@ -6,11 +6,13 @@ import (
 
 	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/wallet"
-	"github.com/bilvana/mixledger/internal/wallet/locale"
 )
 
 // homeRowCount is the length of each list on the home page.
 const homeRowCount = 3
+
+// liveUpdateHeader marks the requests by which live.js updates a page that the user has already opened.
+const liveUpdateHeader = "Live-Update"
 
 // historyView holds the lists, newest first.
 type historyView struct {
@@ -117,8 +119,15 @@ func (s *Server) showHistory(name string, limit int) http.HandlerFunc {
 	}
 }
 
-func (s *Server) setLanguage(writer http.ResponseWriter, request *http.Request) {
-	s.redirectOrFail(writer, s.session.SaveLanguage(locale.Select(request.FormValue("language")).Tag), "")
+// showHome starts a check when the user opens the page, but not when its script updates it.
+func (s *Server) showHome(writer http.ResponseWriter, request *http.Request) {
+	if request.Header.Get(liveUpdateHeader) == "" {
+		if err := s.session.StartCheck(); err != nil {
+			s.renderError(writer, request, err)
+			return
+		}
+	}
+	s.showHistory("home", homeRowCount)(writer, request)
 }
 
 func (s *Server) requestRefresh(writer http.ResponseWriter, _ *http.Request) {
@@ -146,18 +155,4 @@ func (s *Server) showBalanceCode(writer http.ResponseWriter, request *http.Reque
 		return
 	}
 	s.renderPage(writer, request, "balance-code", nil)
-}
-
-func (s *Server) wipeWallet(writer http.ResponseWriter, request *http.Request) {
-	typed, err := wallet.ParseRequest(s.session.Currency, request.FormValue("confirmation"))
-	if err != nil || typed.Recipient != s.session.Account {
-		s.redirectToDraft(writer, "wipe", draft{}, newPageError("error.wipe_unconfirmed"))
-		return
-	}
-	catalogue := s.selectCatalogue(request)
-	if err := s.wipe(); err != nil {
-		http.Error(writer, catalogue.Format("wipe.incomplete", err), http.StatusInternalServerError)
-		return
-	}
-	writePage(writer, "wiped", page{Snapshot: wallet.Snapshot{Catalogue: catalogue}})
 }

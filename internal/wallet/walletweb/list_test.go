@@ -80,10 +80,9 @@ func TestFileOfOneNameIsCorrectedOrRenamed(t *testing.T) {
 		config.Credentials.Restored, config.Store = true, new(client.MemoryStore)
 		page = openPage(t, config)
 		page.uploadList("unknown name", []uint32{1, 2, 3, 4, 5})
-		n.WaitUntil("the latest list is read", func() bool {
-			page.submitForm("confirm", nil, nil)
-			return page.hasText("This is that same list")
-		})
+		page.submitForm("confirm", nil, nil, "continues by itself")
+		page.waitForText(n, "data-continue")
+		page.submitForm("continue", nil, nil, "This is that same list")
 		page.submitForm("confirm", map[string]string{"latest": "same"}, nil, "earlier-list-")
 		page.waitForText(n, "1 of 5 rows paid now")
 		page.requireSpent(n, 800)

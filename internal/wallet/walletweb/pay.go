@@ -7,10 +7,13 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -50,10 +53,34 @@ func (s *Server) submitPayment(writer http.ResponseWriter, request *http.Request
 	recipient := request.FormValue("recipient")
 	order, err := wallet.ParseOrder(s.session.Currency, recipient, request.FormValue("amount"))
 	order.Key, order.IsKeyNew, order.IsCarried = selectKey(request), true, wallet.HasRequest(recipient)
+	stored := draft{Form: request.Form, Order: order}
 	if err == nil && request.Form.Has("row") {
-		order, err = s.prepareRowCorrection(request, order)
+		stored.Names = rowNames{}
+		maps.Copy(stored.Names, s.names.getNames(request.FormValue("payment")))
+		if corrected := order.Outputs[0].Recipient; stored.Names[corrected] == "" {
+			stored.Names[corrected] = s.findRowName(request.Form)
+		}
+		stored.Order, err = s.prepareRowCorrection(request, order)
 	}
-	s.redirectToReview(writer, "pay", draft{Form: request.Form, Order: order}, err)
+	s.redirectToReview(writer, "pay", stored, err)
+}
+
+// findRowName returns the file's name for the row that form corrects, or nothing.
+func (s *Server) findRowName(form url.Values) string {
+	index, indexError := strconv.Atoi(form.Get("row"))
+	payment, err := s.session.Client.GetPayment(form.Get("payment"))
+	if err != nil || indexError != nil || index < 0 || index >= len(payment.Rows) {
+		return ""
+	}
+	return s.names.getNames(payment.Key)[payment.Rows[index].Recipient.GetIndex()]
+}
+
+func (s *Server) showPaymentForm(writer http.ResponseWriter, request *http.Request) {
+	form := s.drafts.find(request).Form
+	if form == nil {
+		form = request.URL.Query()
+	}
+	s.renderPage(writer, request, "pay", s.findRowName(form))
 }
 
 // prepareRowCorrection returns the retry in which the row of typed replaces the one that the form names.
@@ -87,7 +114,7 @@ func (s *Server) submitList(writer http.ResponseWriter, request *http.Request) {
 	}
 	var list *payout.List
 	if err == nil {
-		list, err = s.readList(stored)
+		list, err = s.readList(&stored)
 	}
 	if choice, ok := errors.AsType[*payout.ChoiceError](err); ok && len(choice.Worksheets) > 0 {
 		stored.Worksheets = choice.Worksheets
@@ -127,8 +154,8 @@ func (s *Server) allowListRetry(order wallet.Order) wallet.Order {
 	return order
 }
 
-// readList returns the list also if its rows have problems.
-func (s *Server) readList(stored draft) (*payout.List, error) {
+// readList returns the list also if its rows have problems, and sets the Names and EditableRows of stored.
+func (s *Server) readList(stored *draft) (*payout.List, error) {
 	data, pasted := stored.File.data, stored.Form.Get("rows")
 	switch hasPasted := strings.TrimSpace(pasted) != ""; {
 	case data != nil && hasPasted:
@@ -138,7 +165,9 @@ func (s *Server) readList(stored draft) (*payout.List, error) {
 	case data == nil:
 		return nil, newPageError("error.no_rows")
 	}
+	editor := newRowEditor(s.session.Currency, stored.Form, data)
 	list, err := payout.ReadList(data, payout.Options{
+		EditRow:  editor.editRow,
 		Currency: s.session.Currency, Separator: amount.ParseSeparator(stored.Form.Get("separator")), IsForm: true,
 		Worksheet: stored.Form.Get("sheet"), AccountColumn: stored.Form.Get("account_column"), AmountColumn: stored.Form.Get("amount_column"),
 		CommasSeparateColumns: stored.Form.Has("commas"), Ignored: stored.Form["ignore"],
@@ -147,6 +176,7 @@ func (s *Server) readList(stored draft) (*payout.List, error) {
 	if err != nil {
 		return nil, err
 	}
+	stored.Names, stored.EditableRows = editor.collectNames(list), editor.listEditable(list)
 	return list, cmp.Or(wallet.CheckListSize(len(list.Rows)), list.ValidateWithTotal(s.session.Currency, stored.Form.Get("total")))
 }
 
@@ -158,10 +188,11 @@ type reviewView struct {
 	PaidCount  int  // rows that Retry skips
 	UsesPayout bool // the money is the payout's, and not this account's
 	CanBeCode  bool
+	ShowsCode  bool // the main button signs a code
 	// AccountCount counts the distinct recipients of Rows.
 	AccountCount int
 	// These select the question that answers the draft's error.
-	RepeatsLatestList, MayBeForgotten bool
+	RepeatsLatestList, MayBeForgotten, NeedsCheck bool
 }
 
 func (s *Server) showReview(writer http.ResponseWriter, request *http.Request) {
@@ -186,6 +217,8 @@ func (s *Server) showReview(writer http.ResponseWriter, request *http.Request) {
 	}
 	view.Rows, view.PaidCount = selectRowPage(request, outputs), len(order.Outputs)-len(outputs)
 	view.CanBeCode = len(outputs) == 1 && !view.UsesPayout && !order.IsList && (!order.IsRetry || order.IsCarried)
+	view.ShowsCode = view.CanBeCode && (order.IsCarried || s.session.Settings.GetMode() == wallet.ModeCodes)
+	view.NeedsCheck = wallet.GetErrorKind(stored.Err) == wallet.KindNotSynchronized
 	view.RepeatsLatestList = errors.Is(stored.Err, client.ErrRepeatsLatestList)
 	view.MayBeForgotten = wallet.GetErrorKind(stored.Err) == wallet.KindForgottenKey || view.Retry != nil && view.Retry.IsForgotten
 	recipients := make(map[uint32]bool, len(outputs))
@@ -199,19 +232,56 @@ func (s *Server) showReview(writer http.ResponseWriter, request *http.Request) {
 // reviewErrorKinds are the errors that the review answers with a question, or that pass with time.
 var reviewErrorKinds = []wallet.ErrorKind{
 	wallet.KindRepeatedPayment, wallet.KindRepeatedList, wallet.KindCancelledRows, wallet.KindHeldRows,
-	wallet.KindForgottenKey, wallet.KindReadingHistory, wallet.KindNotConnected,
+	wallet.KindForgottenKey, wallet.KindReadingHistory, wallet.KindNotConnected, wallet.KindNotSynchronized,
 }
 
 func (s *Server) confirmPayment(writer http.ResponseWriter, request *http.Request) {
 	stored := s.drafts.find(request)
-	order := s.resolveKey(stored.Order)
+	if len(stored.Order.Outputs) > 0 && !stored.IsAuthorized() {
+		if err := s.session.Settings.CheckPIN(request.FormValue("pin")); err != nil {
+			s.redirectToDraft(writer, "review", stored, err)
+			return
+		}
+		stored.AuthorizedAt = time.Now()
+	}
+	request.Form.Del("pin")
+	stored.Confirmation = request.Form
+	s.payDraft(writer, stored)
+}
+
+// isReadingAccount reports whether the wallet reads what a confirmed payment waits for.
+func (s *Server) isReadingAccount() bool {
+	overview := s.session.GetOverview()
+	return !overview.IsOffline && overview.DescribeStop() == "" && (overview.Health.IsReadingHistory || !overview.Balance.Known)
+}
+
+func (s *Server) showWaiting(writer http.ResponseWriter, request *http.Request) {
+	if s.drafts.find(request).Confirmation == nil {
+		s.renderError(writer, request, errExpiredDraft)
+		return
+	}
+	s.renderPage(writer, request, "waiting", s.isReadingAccount())
+}
+
+// continuePayment repeats a confirmation that had to wait. After authorizationTimeout the user must confirm again.
+func (s *Server) continuePayment(writer http.ResponseWriter, request *http.Request) {
+	if stored := s.drafts.find(request); stored.IsAuthorized() {
+		s.payDraft(writer, stored)
+	} else {
+		s.redirectToDraft(writer, "review", stored, nil)
+	}
+}
+
+// payDraft pays the order of an authorized draft as its Confirmation says.
+func (s *Server) payDraft(writer http.ResponseWriter, stored draft) {
+	order, form := s.resolveKey(stored.Order), stored.Confirmation
 	if len(order.Outputs) == 0 {
 		s.redirectToDraft(writer, "error", draft{}, errExpiredDraft)
 		return
 	}
-	isTicked := func(name string) bool { return request.FormValue(name) != "" }
-	order.IsCarried, order.PaysCancelled, order.PaysHeld = request.FormValue("method") == "code", isTicked("cancelled"), isTicked("held")
-	if answer := request.FormValue("latest"); answer != "" {
+	isTicked := func(name string) bool { return form.Get(name) != "" }
+	order.IsCarried, order.PaysCancelled, order.PaysHeld = form.Get("method") == "code", isTicked("cancelled"), isTicked("held")
+	if answer := form.Get("latest"); answer != "" {
 		order.IsRepeat, order.ContinuesLatestList = answer == "new", answer == "same"
 	}
 	var err error
@@ -223,7 +293,7 @@ func (s *Server) confirmPayment(writer http.ResponseWriter, request *http.Reques
 			err = errListChanged
 		}
 	} else if err == nil {
-		_, err = s.session.PayReviewed(order, request.FormValue("repeat"))
+		_, err = s.session.PayReviewed(order, form.Get("repeat"))
 	}
 	if other, ok := errors.AsType[*client.OtherKeyError](err); ok && order.IsList {
 		stored.Order.Key, stored.Order.IsRepeat, stored.Order.ContinuesLatestList = other.Key, false, false
@@ -234,6 +304,13 @@ func (s *Server) confirmPayment(writer http.ResponseWriter, request *http.Reques
 		// The list is an earlier phone's, so another review would show the same rows.
 		order.Key, order.ContinuesLatestList = other.Key, false
 		_, err = s.session.PayReviewed(order, "")
+	}
+	if err == nil && len(stored.Names) > 0 {
+		s.names.setNames(order.GetKey(), stored.Names)
+	}
+	if kind := wallet.GetErrorKind(err); (kind == wallet.KindReadingHistory || kind == wallet.KindNotSynchronized) && s.isReadingAccount() {
+		s.redirectToDraft(writer, "waiting", stored, nil)
+		return
 	}
 	if err != nil && slices.Contains(reviewErrorKinds, wallet.GetErrorKind(err)) {
 		stored.Order.IsRepeat, stored.Order.ContinuesLatestList = order.IsRepeat, order.ContinuesLatestList

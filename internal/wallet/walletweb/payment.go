@@ -16,6 +16,7 @@ type paymentRow struct {
 	client.Row
 	Index         int
 	IsCorrectable bool
+	Name          string // from the list's file
 }
 
 type paymentView struct {
@@ -47,11 +48,13 @@ func (s *Server) renderPayment(writer http.ResponseWriter, request *http.Request
 		Summary: summarize(payment), IsRevisited: isRevisited, MayHavePaid: wallet.MayHavePaid(payment), Revision: wallet.ComputeRevision(payment),
 	}
 	var retriable, others []paymentRow
+	names := s.names.getNames(payment.Key)
 	for index, row := range view.Rows {
+		name := names[row.Recipient.GetIndex()]
 		if wallet.CanRetry(payment) && len(overview.LaterKeys[payment.Key]) == 0 && wallet.IsRetriable(payment, row) {
-			retriable = append(retriable, paymentRow{row, index, wallet.IsUnpaid(row) && len(payment.PayoutID) == 0})
+			retriable = append(retriable, paymentRow{row, index, wallet.IsUnpaid(row) && len(payment.PayoutID) == 0, name})
 		} else {
-			others = append(others, paymentRow{Row: row})
+			others = append(others, paymentRow{Row: row, Name: name})
 		}
 	}
 	view.RetriableCount, view.Page = len(retriable), selectRowPage(request, slices.Concat(retriable, others))
@@ -92,7 +95,7 @@ func (s *Server) changePayment(writer http.ResponseWriter, request *http.Request
 func (s *Server) retryPayment(writer http.ResponseWriter, request *http.Request) {
 	order, err := s.prepareRetry(request, "key", nil)
 	order.Payout = cmp.Or(strings.TrimSpace(request.FormValue("payout")), order.Payout)
-	s.redirectToReview(writer, "error", draft{Order: order}, err)
+	s.redirectToReview(writer, "error", draft{Order: order, Names: s.names.getNames(order.Key)}, err)
 }
 
 // receiptView is one verified receipt among those of a payment.

@@ -48,21 +48,41 @@ func describeError(catalogue *locale.Catalogue, err error) (view errorView) {
 
 // getOverview returns the wallet's state in the language that the user chose, or else in the browser's.
 func (s *Server) getOverview(request *http.Request) wallet.Snapshot {
-	overview := s.session.GetOverview()
+	var overview wallet.Snapshot
+	if s.session != nil {
+		overview = s.session.GetOverview()
+	}
 	overview.Catalogue = s.selectCatalogue(request)
 	return overview
 }
 
+// getSettings returns nil while no wallet is unlocked.
+func (s *Server) getSettings() *wallet.Settings {
+	if s.session != nil {
+		return s.session.Settings
+	}
+	if unlocked := s.process.GetWallet(); unlocked != nil {
+		return unlocked.Settings
+	}
+	return nil
+}
+
 func (s *Server) selectCatalogue(request *http.Request) *locale.Catalogue {
-	return locale.Select(s.session.GetLanguage(), request.Header.Get("Accept-Language"))
+	language := s.language
+	if settings := s.getSettings(); settings != nil {
+		language = settings.GetLanguage()
+	}
+	return locale.Select(language, request.Header.Get("Accept-Language"))
 }
 
 // page is the data of every template.
 type page struct {
 	wallet.Snapshot
 	draft
-	Query url.Values
-	View  any // the template's own data
+	Settings *wallet.Settings // nil while no wallet is unlocked
+	RunID    string
+	Query    url.Values
+	View     any // the template's own data
 }
 
 // renderPage shows the named template with the request's draft. A form's fields start as the draft's, or else as the
@@ -75,14 +95,15 @@ func (s *Server) renderPage(writer http.ResponseWriter, request *http.Request, n
 	if data.Form == nil {
 		data.Form = data.Query
 	}
-	writePage(writer, name, data)
+	s.writePage(writer, name, data)
 }
 
 func (s *Server) renderError(writer http.ResponseWriter, request *http.Request, err error) {
-	writePage(writer, "error", page{Snapshot: s.getOverview(request), draft: draft{Err: err}})
+	s.writePage(writer, "error", page{Snapshot: s.getOverview(request), draft: draft{Err: err}})
 }
 
-func writePage(writer http.ResponseWriter, name string, data page) {
+func (s *Server) writePage(writer http.ResponseWriter, name string, data page) {
+	data.Settings, data.RunID = s.getSettings(), s.runID
 	var output bytes.Buffer
 	if err := getTemplates()[data.Catalogue].ExecuteTemplate(&output, name+".html", data); err != nil {
 		http.Error(writer, err.Error(), http.StatusInternalServerError)

@@ -43,20 +43,30 @@ func (s *Server) readFrame(writer http.ResponseWriter, request *http.Request) {
 	_ = json.NewEncoder(writer).Encode(progress) // An error means that the browser has disconnected.
 }
 
-func (s *Server) handleScan(writer http.ResponseWriter, request *http.Request) {
+// readCode returns the whole code that a form of the template "scanner" has sent.
+func (s *Server) readCode(request *http.Request) (string, error) {
 	progress, err := s.readPart(request, qr.Decode)
 	switch {
 	case errors.Is(err, qr.ErrNotImage):
 		err = newPageError("error.not_picture")
 	case errors.Is(err, qr.ErrNotFound):
 		err = newPageError("error.no_qr_code")
-	case err != nil:
-	case progress.ReadCount < progress.PartCount:
+	case err == nil && progress.ReadCount < progress.PartCount:
 		err = newPageError("error.more_parts", progress.ReadCount, progress.PartCount)
+	}
+	return progress.Code, err
+}
+
+func (s *Server) handleScan(writer http.ResponseWriter, request *http.Request) {
+	code, err := s.readCode(request)
+	switch {
+	case err != nil:
+	case wallet.FindOfficeCode(code) != "":
+		s.redirectToDraft(writer, "office", draft{}, newPageError("error.office_code"))
 	case request.FormValue("sale") != "":
-		err = s.redirectBySale(writer, request, progress.Code)
+		err = s.redirectBySale(writer, request, code)
 	default:
-		err = s.redirectByCode(writer, request, progress.Code)
+		err = s.redirectByCode(writer, request, code)
 	}
 	if err == nil {
 		return
@@ -64,13 +74,13 @@ func (s *Server) handleScan(writer http.ResponseWriter, request *http.Request) {
 	request.Form.Del("code")
 	name, stored := "scan", draft{Form: request.Form}
 	if kind := wallet.GetErrorKind(err); kind == wallet.KindWrongSale {
-		check, _ := s.session.CheckCode(progress.Code) // Only a valid payment code has this kind of error.
+		check, _ := s.session.CheckCode(code) // Only a valid payment code has this kind of error.
 		if redirectToKnownCode(writer, check, request.FormValue("sale")) {
 			return
 		}
-		name, stored.Code, err = "other-code", progress.Code, nil
+		name, stored.Code, err = "other-code", code, nil
 	} else if kind == wallet.KindSaleClosed {
-		name, stored.Code, err = "further-buyer", progress.Code, nil
+		name, stored.Code, err = "further-buyer", code, nil
 	}
 	s.redirectToDraft(writer, name, stored, err)
 }

@@ -36,7 +36,7 @@ func (p *testPage) requirePaymentCount(expected int) {
 func (p *testPage) waitForText(n *inprocess.Network, text string) {
 	p.t.Helper()
 	n.WaitUntil(text, func() bool {
-		p.openPath(p.path)
+		p.updatePath(p.path)
 		return p.hasText(text)
 	})
 }
@@ -144,7 +144,7 @@ func TestReviewOfAListShowsItsRemarks(t *testing.T) {
 	}
 }
 
-func TestViewingNeverQueriesTheNetwork(t *testing.T) {
+func TestViewingAnOfflineWalletStartsNoQuery(t *testing.T) {
 	page := openPage(t, buildOfflineConfig())
 	for _, path := range []string{"", "history", "more", "scan", "pay", "list", "request", "verify", "wipe"} {
 		page.openPath(path, "Not connected")
@@ -154,14 +154,6 @@ func TestViewingNeverQueriesTheNetwork(t *testing.T) {
 	}
 	if page.submitForm("refresh", nil, nil); !page.session.Client.GetBalance().QueryPending {
 		t.Fatal("the button started no query")
-	}
-}
-
-func TestWipeNeedsTheTypedAccountNumber(t *testing.T) {
-	page := openPage(t, buildOfflineConfig())
-	page.submitForm("wipe", map[string]string{"confirmation": "no"}, nil, "type your account number")
-	if page.serveRequest(page.buildPost("wipe", url.Values{"confirmation": {"١٠٠٠٠٨ "}}, nil)); page.wipeCount != 1 {
-		t.Errorf("wiped %d times, expected 1", page.wipeCount)
 	}
 }
 

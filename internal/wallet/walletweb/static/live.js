@@ -42,16 +42,25 @@ function updateNode(current, next) {
   return [...current.childNodes].map((child, index) => updateNode(child, nextChildren[index])).includes(true);
 }
 
-/** @returns {Promise<boolean>} whether the wallet answered */
+// The first update after the user has returned to the page counts as opening it.
+let wasHidden = false;
+
+/** @returns {Promise<boolean>} whether the wallet answered, and not another program that has taken its port */
 async function updatePage() {
-  const response = await fetch(location.href).catch(() => null);
-  if (!response || response.status === 403) return false;
+  const isReopened = wasHidden;
+  wasHidden = false;
+  const response = await fetch(location.href, { headers: isReopened ? {} : { "Live-Update": "1" } });
   const next = new DOMParser().parseFromString(await response.text(), "text/html");
+  if (next.documentElement.dataset.run !== document.documentElement.dataset.run) return false;
   localizeTimes(next);
+  // A wait continues only if it ends before the user's eyes, and not when Back or a return to the app shows it again.
+  const continues = !isReopened && document.getElementById("waiting") !== null;
   for (const selector of document.querySelector("[data-live]") ? ["header", "main"] : ["header"]) {
     const [current, replacement] = [document.querySelector(selector), next.querySelector(selector)];
     if (current && replacement && updateNode(current, replacement) && selector === "main") dispatchEvent(new Event("controlschange"));
   }
+  const form = document.querySelector("[data-continue]");
+  if (continues && form instanceof HTMLFormElement) form.requestSubmit();
   return true;
 }
 
@@ -59,6 +68,7 @@ async function pollWallet() {
   if (!document.hidden) {
     const isRunning = await updatePage().catch(() => false);
     document.body.classList.toggle("stopped", !isRunning);
+    for (const element of document.querySelectorAll("header, main")) element.toggleAttribute("inert", !isRunning);
     document.getElementById("stopped")?.toggleAttribute("hidden", isRunning);
   }
   setTimeout(pollWallet, POLL_INTERVAL_MS);
@@ -83,8 +93,13 @@ addEventListener("click", async (event) => {
   }
 });
 
+document.addEventListener("visibilitychange", () => { wasHidden ||= document.hidden; });
+
+// Back must not show the recovery phrase again without the PIN.
+addEventListener("pagehide", () => document.querySelector("[data-private]")?.remove());
+
 // Back restores a review from the browser's memory, although it may have been confirmed since.
-addEventListener("pageshow", (event) => { if (event.persisted && document.getElementById("confirm")) location.reload(); });
+addEventListener("pageshow", (event) => { if (event.persisted && document.querySelector("#confirm, #waiting, main:not(:has(*))")) location.reload(); });
 
 localizeTimes(document);
 setInterval(showNextPart, PART_INTERVAL_MS);
