@@ -33,7 +33,17 @@ func describePresence(report *presence.Report) []section {
 			r.Phones, fmt.Sprint(r.ChecksPerWeek), fmt.Sprint(r.MixCount), formatShare(r.Guard), formatShare(r.FreshExits), formatShare(r.GuardFound),
 		})
 	}
-	return []section{payments, queries}
+	routes := section{
+		Title: formatPresenceTitle(report) + ": routes of balance checks, against a tenth of the middles or exits",
+		Note:  fmt.Sprintf("In the product, %s. Cells are shares of phones that never pay.", presence.GuardExit),
+		Rows:  [][]string{{"phones", "checks a week", "design", "named by the exits", "checks seen by the entry with middles", "the same with exits"}},
+	}
+	for _, r := range report.Routes {
+		routes.Rows = append(routes.Rows, []string{
+			r.Phones, fmt.Sprint(r.ChecksPerWeek), string(r.Design), formatShare(r.Named), formatShare(r.SeenByMiddles), formatShare(r.SeenByExits),
+		})
+	}
+	return []section{payments, queries, routes}
 }
 
 // evaluatePresence covers the payments of each kind of phone, and daily balance checks.
@@ -53,6 +63,17 @@ func evaluatePresence(report *presence.Report) (verdicts []Verdict) {
 				Succeeds:  r.Guard > partlyIdentifiedShare, Result: fmt.Sprintf("Identifies %s of the phones.", formatShare(r.Guard)),
 			})
 		}
+	}
+	for _, r := range report.Sales {
+		verdict := Verdict{
+			Setting:   fmt.Sprintf("%s, a seller who checks in the %d slots up to each sale", formatPresenceTitle(report), presence.SlotsPerSale),
+			Adversary: fmt.Sprintf("the phone's entry with %d of the middles", r.MiddleCount),
+			Result:    fmt.Sprintf("Does not identify the phone in %d sales.", presence.MaxSaleCount),
+		}
+		if verdict.Succeeds = r.IdentifiedAfter > 0; verdict.Succeeds {
+			verdict.Result = fmt.Sprintf("Identifies the phone after %d sales.", r.IdentifiedAfter)
+		}
+		verdicts = append(verdicts, verdict)
 	}
 	return verdicts
 }

@@ -25,8 +25,13 @@ const (
 	CohortsSplitByFailover
 )
 
-// controlLeafCount is the number of leaves in each cohort of a control.
-const controlLeafCount = 4
+const (
+	// controlLeafCount is the number of leaves in each cohort of a control.
+	controlLeafCount = 4
+	// An adversary that does not know the cohort traces every phone's packet, which takes a second for each payment
+	// with a million phones. An entry's strategies cost about as much, and it needs few payments.
+	maxTracedPayments, maxEntryPayments = 100, 7
+)
 
 func (c Condition) getCohortCount() int { return max(c.CohortCount, 1) }
 
@@ -121,8 +126,15 @@ func listCohortExperiments() (experiments []Experiment) {
 				experiments = append(experiments, experiment)
 			}
 		}
-		passive := Experiment{Adversaries: slices.Concat([]Adversary{ledgerReader, otherValidator, anyProposer, timer}, mixes)}
-		add("no failure", Condition{}, slices.Insert(listActiveExperiments(), 0, passive)...)
+		add("no failure", Condition{},
+			Experiment{Adversaries: slices.Concat([]Adversary{ledgerReader, timer}, mixes)},
+			Experiment{Adversaries: []Adversary{otherValidator, anyProposer}, MaxTransactions: maxTracedPayments})
+		for _, experiment := range listActiveExperiments() {
+			if experiment.Strategies != nil {
+				experiment.MaxTransactions = maxEntryPayments
+			}
+			add("no failure", Condition{}, experiment)
+		}
 		strongest := Experiment{Adversaries: mixes[1:]}
 		add("split and merged", Condition{CohortRule: CohortsNested}, strongest)
 		add("redrawn", Condition{CohortRule: CohortsRedrawn}, strongest)

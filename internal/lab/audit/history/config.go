@@ -188,6 +188,8 @@ type Experiment struct {
 	Adversaries []Adversary
 	// Strategies, if set, replace Threat in turn. Each adversary gets the result of the one that is best for it.
 	Strategies []Threat
+	// MaxTransactions, unless it is 0, shortens the histories of an experiment whose cost grows with the network.
+	MaxTransactions int
 	// IsOwnEntryDead puts every attacked account's phone on entry 0, which is the one that fails in an outage.
 	IsOwnEntryDead bool
 

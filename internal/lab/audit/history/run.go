@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -133,9 +134,9 @@ type simulation struct {
 func newSimulation(scale Scale, experiment Experiment, links []LinkResult) (*simulation, error) {
 	// An experiment draws the same numbers whichever others run with it.
 	seed := sha256.Sum256(fmt.Append(nil, scale.Seed, experiment.Schedule, experiment.Condition, experiment.Threat))
-	scale.Phones = experiment.Condition.CountPhones(scale)
+	scale.Transactions = min(scale.Transactions, cmp.Or(experiment.MaxTransactions, scale.Transactions))
 	// Each group has a phone, so that drawOwners finds one.
-	scale.Phones = max(scale.Phones, scale.LayerSize*experiment.Condition.getLeafCount())
+	scale.Phones = max(experiment.Condition.CountPhones(scale), scale.LayerSize*experiment.Condition.getLeafCount())
 	sim := &simulation{
 		groupCount: scale.LayerSize * experiment.Condition.getLeafCount(),
 		Scale:      scale, Experiment: experiment, schedule: slottedModel{}, random: route.NewSeededSource(seed),

@@ -3,6 +3,7 @@ package posterior
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 )
@@ -75,23 +76,44 @@ type Score struct {
 	Rank float64
 }
 
+// listLogs yields the logarithms of the weights, each with its number of phones. The phones of a group that have no
+// evidence of their own, which are nearly all in most attacks, are yielded together.
+func (p *Posterior) listLogs() iter.Seq2[float64, float64] {
+	return func(yield func(value, phoneCount float64) bool) {
+		plainCounts := make([]float64, len(p.groupLogs))
+		for row := range slices.Chunk(p.phoneLogs, len(p.groupLogs)) {
+			for group, value := range row {
+				if value == 0 {
+					plainCounts[group]++
+				} else if !yield(float64(value)+p.groupLogs[group], 1) {
+					return
+				}
+			}
+		}
+		for group, phoneCount := range plainCounts {
+			if phoneCount > 0 && !yield(p.groupLogs[group], phoneCount) {
+				return
+			}
+		}
+	}
+}
+
 // Evaluate scores p against the phone that owns the account.
 func (p *Posterior) Evaluate(owner int) Score {
 	best, ownerLog := math.Inf(-1), p.getLog(owner)
-	for phone := range p.phoneLogs {
-		best = max(best, p.getLog(phone))
+	for value := range p.listLogs() {
+		best = max(best, value)
 	}
 	const negligibleLog = -30
 	var total, weightedLogs, aboveCount, tiedCount float64
-	for phone := range p.phoneLogs {
-		value := p.getLog(phone)
+	for value, phoneCount := range p.listLogs() {
 		if value > ownerLog {
-			aboveCount++
+			aboveCount += phoneCount
 		} else if value == ownerLog {
-			tiedCount++
+			tiedCount += phoneCount
 		}
 		if value -= best; value > negligibleLog {
-			weight := math.Exp(value)
+			weight := phoneCount * math.Exp(value)
 			total, weightedLogs = total+weight, weightedLogs+weight*value
 		}
 	}

@@ -49,3 +49,14 @@ func computeTopOne(target, rival distribution, rivalCount int) (topOne float64) 
 	}
 	return topOne
 }
+
+// computeNormalTopOne returns the probability that a normal score with mean and a deviation of 1 exceeds rivalCount
+// independent standard ones.
+func computeNormalTopOne(mean float64, rivalCount int) (topOne float64) {
+	const step, limit = 0.01, 8
+	for offset := -float64(limit); offset < limit; offset += step {
+		density := math.Exp(-offset*offset/2) / math.Sqrt(2*math.Pi)
+		topOne += step * density * math.Pow(math.Erfc(-(mean+offset)/math.Sqrt2)/2, float64(rivalCount))
+	}
+	return topOne
+}

@@ -18,6 +18,8 @@ const (
 	CarriedShare    = 0.9
 	// ExitFailureShare is the probability that an exit is down at a balance check.
 	ExitFailureShare = 0.05
+	// An open sale checks in the SlotsPerSale slots up to its payment. At most MaxSaleCount sales are modelled.
+	SlotsPerSale, MaxSaleCount = 3, 1000
 
 	paymentCount = WeekCount * PaymentsPerWeek
 	slotCount    = WeekCount * 7 * 24 * 360
@@ -53,6 +55,8 @@ type Report struct {
 	Phones   int             `json:"phones"`
 	Payments []PaymentResult `json:"payments"`
 	Queries  []QueryResult   `json:"queries"`
+	Routes   []RouteResult   `json:"routes"`
+	Sales    []SaleResult    `json:"sales"`
 }
 
 // PaymentResult is for an adversary that also reads the ledger.
@@ -82,18 +86,34 @@ type QueryResult struct {
 	GuardFound float64 `json:"guard_found"`
 }
 
+// SaleResult is for a seller who is always online, never pays, and checks while a sale is open.
+type SaleResult struct {
+	MiddleCount int `json:"middle_count"`
+	// IdentifiedAfter is the number of sales after which the entry's first guess is right for half of the sellers, or 0.
+	IdentifiedAfter int `json:"identified_after"`
+}
+
 // Run computes all results. scale.LayerSize is at least 1.
 func Run(scale Scale) *Report {
 	report, random := &Report{Phones: scale.Phones}, rand.New(rand.NewPCG(scale.Seed, 0))
 	for _, kind := range slices.Concat(observedKinds, blockedKinds) {
 		report.Payments = append(report.Payments, newAttack(scale, kind).attackPayments())
 	}
+	mixCounts := slices.Compact([]int{1, max(scale.LayerSize/10, 1)})
 	for _, kind := range observedKinds {
-		for _, mixCount := range slices.Compact([]int{1, max(scale.LayerSize/10, 1)}) {
+		for index, mixCount := range mixCounts {
 			for _, checksPerWeek := range []int{1, 7} {
-				report.Queries = append(report.Queries, newAttack(scale, kind).attackQueries(mixCount, checksPerWeek, random))
+				a := newAttack(scale, kind)
+				samples := a.drawGuardSamples(mixCount, checksPerWeek, random)
+				result := a.attackQueries(mixCount, checksPerWeek, samples)
+				if report.Queries = append(report.Queries, result); index == len(mixCounts)-1 {
+					report.Routes = append(report.Routes, a.compareRoutes(result, samples)...)
+				}
 			}
 		}
+	}
+	for _, mixCount := range mixCounts {
+		report.Sales = append(report.Sales, newAttack(scale, phoneKind{share: 1, isEntry: true}).attackSales(mixCount))
 	}
 	return report
 }

@@ -1,10 +1,13 @@
 package presence
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/bilvana/mixledger/internal/lab/knownissue"
 )
 
 func TestTopOneMatchesSampledRankings(t *testing.T) {
@@ -54,6 +57,48 @@ func TestGuardBoundsTheAccountsThatExitsName(t *testing.T) {
 	}
 }
 
+func TestNormalTopOneMatchesClosedForms(t *testing.T) {
+	// Against one rival, the difference of the scores has a variance of 2.
+	for _, row := range []struct {
+		mean, expected float64
+		rivalCount     int
+	}{{0, 1.0 / 80, 79}, {1, math.Erfc(-0.5) / 2, 1}, {20, 1, 79}} {
+		if topOne := computeNormalTopOne(row.mean, row.rivalCount); math.Abs(topOne-row.expected) > 1e-6 {
+			t.Errorf("%+v: the computed success is %v", row, topOne)
+		}
+	}
+}
+
+// journal/query-routes.md rejects each design for a row that it makes worse.
+func TestEachOtherRouteExposesMoreToExits(t *testing.T) {
+	report, isWorse := Run(Scale{Phones: 60_000, LayerSize: 80, Seed: 1}), map[RouteDesign]bool{}
+	var product RouteResult
+	for _, result := range report.Routes {
+		if result.Design == GuardExit {
+			product = result
+		} else {
+			isWorse[result.Design] = isWorse[result.Design] || result.Named > product.Named+0.005 || result.SeenByExits > product.SeenByExits+0.005
+		}
+	}
+	for _, design := range []RouteDesign{FreshExits, FixedMiddle, FixedExit, RelayedQueries, RelayedCover} {
+		if !isWorse[design] {
+			t.Errorf("%q is no worse than the product in any row", design)
+		}
+	}
+}
+
+// A wallet's queries go to its guard and its other packets to fresh exits, which a middle can tell apart.
+func TestKnownIssueEntryWithMiddlesSeesBalanceChecks(t *testing.T) {
+	report := Run(Scale{Phones: 60_000, LayerSize: 80, Seed: 1})
+	var violation error
+	for _, result := range report.Sales {
+		if result.IdentifiedAfter > 0 {
+			violation = fmt.Errorf("an entry with %d middles identifies a seller after %d sales", result.MiddleCount, result.IdentifiedAfter)
+		}
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
 func TestSmallestNetworkGivesShares(t *testing.T) {
 	report := Run(Scale{Phones: 2, LayerSize: 1})
 	var shares []float64
@@ -62,6 +107,9 @@ func TestSmallestNetworkGivesShares(t *testing.T) {
 	}
 	for _, r := range report.Queries {
 		shares = append(shares, r.FreshExits, r.Guard, r.GuardFound)
+	}
+	for _, r := range report.Routes {
+		shares = append(shares, r.Named, r.SeenByExits)
 	}
 	if slices.ContainsFunc(shares, func(share float64) bool { return math.IsNaN(share) || share < 0.499 || share > 1.001 }) {
 		t.Errorf("the shares are %v, expected 0.5 to 1", shares)

@@ -5,26 +5,47 @@ import (
 	"math/rand/v2"
 )
 
-// attackQueries is for mixCount malicious exits, each of which learns the account and the time of a check that reaches it.
-func (a attack) attackQueries(mixCount, checksPerWeek int, random *rand.Rand) QueryResult {
-	result := QueryResult{Phones: a.name, ChecksPerWeek: checksPerWeek, MixCount: mixCount}
-	// No probability of computeBinomial may be 1.
-	checkCount, mixShare := WeekCount*checksPerWeek, min(float64(mixCount)/float64(a.LayerSize), 1-1e-6)
-	for seenCount, probability := range computeBinomial(checkCount, 1-math.Pow(1-mixShare, packetsPerCheck)) {
-		result.FreshExits += probability * a.intersectEvents(seenCount)
-	}
-	for range guardSampleCount {
-		order, seenCount := random.Perm(a.LayerSize), 0
-		for range checkCount {
+// maxProbability bounds the arguments of computeBinomial, which must be below 1.
+const maxProbability = 1 - 1e-6
+
+func (a attack) getMixShare(mixCount int) float64 {
+	return min(float64(mixCount)/float64(a.LayerSize), maxProbability)
+}
+
+// guardSample is what malicious exits see of one account.
+type guardSample struct {
+	seenCount int
+	runsGuard bool
+}
+
+// drawGuardSamples draws accounts, each of whose checks goes to the first exit in its order that is not down.
+func (a attack) drawGuardSamples(mixCount, checksPerWeek int, random *rand.Rand) []guardSample {
+	samples := make([]guardSample, guardSampleCount)
+	for index := range samples {
+		order := random.Perm(a.LayerSize)
+		samples[index].runsGuard = order[0] < mixCount
+		for range WeekCount * checksPerWeek {
 			rank := 0
 			for rank < len(order)-1 && random.Float64() < ExitFailureShare {
 				rank++
 			}
 			if order[rank] < mixCount {
-				seenCount++
+				samples[index].seenCount++
 			}
 		}
-		result.Guard += a.intersectEvents(seenCount) / guardSampleCount
+	}
+	return samples
+}
+
+// attackQueries is for mixCount malicious exits, each of which learns the account and the time of a check that reaches it.
+func (a attack) attackQueries(mixCount, checksPerWeek int, samples []guardSample) QueryResult {
+	result := QueryResult{Phones: a.name, ChecksPerWeek: checksPerWeek, MixCount: mixCount}
+	checkCount, mixShare := WeekCount*checksPerWeek, a.getMixShare(mixCount)
+	for seenCount, probability := range computeBinomial(checkCount, 1-math.Pow(1-mixShare, packetsPerCheck)) {
+		result.FreshExits += probability * a.intersectEvents(seenCount)
+	}
+	for _, sample := range samples {
+		result.Guard += a.intersectEvents(sample.seenCount) / float64(len(samples))
 	}
 	result.GuardFound = a.attackGuard(checkCount*packetsPerCheck, mixShare)
 	return result
@@ -34,9 +55,31 @@ func (a attack) attackQueries(mixCount, checksPerWeek int, random *rand.Rand) Qu
 // It ignores the failures of the guard, which favours the adversary.
 func (a attack) attackGuard(queryCount int, middleShare float64) float64 {
 	rival := computeBinomial(max(int(a.share*slotCount)-queryCount, 0), middleShare/float64(a.LayerSize))
+	return a.findFrequentGuard(rival, queryCount, middleShare)
+}
+
+// findFrequentGuard returns the probability that the guard has the highest count. Each exit has one from rival, and the
+// guard also seenShare of queryCount.
+func (a attack) findFrequentGuard(rival distribution, queryCount int, seenShare float64) float64 {
 	var target distribution
-	for seenCount, probability := range computeBinomial(queryCount, middleShare) {
+	for seenCount, probability := range computeBinomial(queryCount, seenShare) {
 		target = target.addWeighted(rival, seenCount, probability)
 	}
 	return computeTopOne(target, rival, a.LayerSize-1)
+}
+
+// attackSales is for an entry with middleCount middles that knows its phones' guards and reads the ledger. It ranks its
+// phones by the payments to an account that followed one of their packets for the guard.
+func (a attack) attackSales(middleCount int) SaleResult {
+	middleShare := a.getMixShare(middleCount)
+	targetShare := 1 - math.Pow(1-middleShare, SlotsPerSale)
+	rivalShare := 1 - math.Pow(1-middleShare/float64(a.LayerSize), SlotsPerSale)
+	result := SaleResult{MiddleCount: middleCount}
+	for saleCount := 1; saleCount <= MaxSaleCount && result.IdentifiedAfter == 0; saleCount++ {
+		target, rival := computeBinomial(saleCount, min(targetShare, maxProbability)), computeBinomial(saleCount, min(rivalShare, maxProbability))
+		if computeTopOne(target, rival, a.rivalCount) >= 0.5 {
+			result.IdentifiedAfter = saleCount
+		}
+	}
+	return result
 }
