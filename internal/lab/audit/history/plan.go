@@ -128,6 +128,9 @@ func ListExperiments() (experiments []Experiment) {
 		Condition{Name: "missing replies not substituted", OmitsMissingReplies: true},
 		newReplyDropExperiment(0.1, 0, ""),
 	)
+	mixColluder := newPassiveColluderExperiment()
+	mixColluder.Adversaries[0].Name, mixColluder.Adversaries[0].MiddleShare = "the phone's entry with 10% of the mixes", 0.1
+	add(chain.ScheduleSlotted, Condition{Name: "colluding middles"}, mixColluder)
 	experiments = append(experiments, listOutageExperiments()...)
 	experiments = append(experiments, listCohortExperiments()...)
 	for paths := range pathsCount {
