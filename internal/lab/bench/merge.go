@@ -12,6 +12,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/lab/bench/check"
 	"github.com/bilvana/mixledger/internal/lab/bench/host"
+	"github.com/bilvana/mixledger/internal/lab/bench/phones"
 	"github.com/bilvana/mixledger/internal/lab/bench/plan"
 	"github.com/bilvana/mixledger/internal/lab/bench/record"
 	"github.com/bilvana/mixledger/internal/lab/bench/summary"
@@ -114,6 +115,7 @@ func (m *merger) mergePayments() error {
 		paymentCounts[index]++
 	}
 	m.input.Payments = m.record.Payments
+	var arrivals []phones.Arrival
 	m.input.PhoneLeadsMs = map[string][]float64{}
 	for index, worker := range m.workers {
 		if len(worker.Outcomes) != paymentCounts[index] {
@@ -122,6 +124,7 @@ func (m *merger) mergePayments() error {
 		for _, contradiction := range worker.Contradictions {
 			m.report.Addf(check.KindWrongOutcome, "%s", contradiction)
 		}
+		arrivals = append(arrivals, worker.Arrivals...)
 		for link, leads := range worker.LeadsMs {
 			m.input.PhoneLeadsMs[link] = append(m.input.PhoneLeadsMs[link], leads...)
 		}
@@ -130,6 +133,11 @@ func (m *merger) mergePayments() error {
 		m.input.PhoneOnlineHours += worker.Totals.OnlineTime.Hours()
 		m.input.PhoneResidentBytes += worker.Totals.PeakResidentBytes
 		m.input.PhoneCPUCores += worker.Totals.CPUCores
+	}
+	for _, arrival := range matchArrivals(m.record.Payments, arrivals) {
+		if !m.isSenderLost(arrival.Sender) {
+			m.report.Addf(check.KindWrongOutcome, "a seller has verified %+v, which was never offered or was rejected", arrival)
+		}
 	}
 	return nil
 }

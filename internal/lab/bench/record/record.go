@@ -48,6 +48,8 @@ type Payment struct {
 	Carrier *uint32 `json:"carrier,omitempty"`
 	// HandedMs is when a code that the benchmark held back reached a client, and otherwise nil.
 	HandedMs *int64 `json:"handed_ms,omitempty"`
+	// SeenMs is when the recipient's phone had verified the payment, if that is a seller's, and otherwise nil.
+	SeenMs *int64 `json:"seen_ms,omitempty"`
 	// LostSlots holds the cause of each slot that passed without the outcome.
 	LostSlots []string `json:"lost_slots,omitempty"`
 }

@@ -86,6 +86,7 @@ func (v *validation) checkPhones(phones Phones) {
 	if phones.MeanQueryInterval != 0 {
 		v.requireRange("phones.mean_query_interval_s", float64(phones.MeanQueryInterval), 1, maxSeconds)
 	}
+	v.requireRange("phones.sellers", float64(phones.SellerCount), 0, float64(phones.Count))
 	v.checkShares("phones.links", phones.Links)
 }
 

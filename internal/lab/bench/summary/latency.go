@@ -88,16 +88,21 @@ func summarizeGroup(payments []record.Payment, include func(*record.Payment) boo
 		}
 	}
 	group.SignedTransactions = len(transactionIDs)
+	group.Latency = computeLatency(latencies, group.Offered)
+	return group
+}
+
+// computeLatency sorts latencies. They are the finite ones of count values.
+func computeLatency(latencies []int64, count int) Latency {
 	slices.Sort(latencies)
 	getPercentile := func(perMille int) *int64 {
-		index := computeRankIndex(group.Offered, perMille)
+		index := computeRankIndex(count, perMille)
 		if index >= len(latencies) {
 			return nil
 		}
 		return new(latencies[index])
 	}
-	group.Latency = Latency{getPercentile(500), getPercentile(990), getPercentile(999), getPercentile(1000)}
-	return group
+	return Latency{getPercentile(500), getPercentile(990), getPercentile(999), getPercentile(1000)}
 }
 
 // selectWindow returns the payments offered from startMs up to but excluding endMs. The payments

@@ -70,6 +70,7 @@ type Summary struct {
 	ListGroups []ListGroup   `json:"list_groups,omitempty"`
 	Singles    Group         `json:"singles"`
 	Carried    Group         `json:"carried"`
+	Sellers    SellerWait    `json:"seller_wait,omitzero"`
 	Faults     []FaultWindow `json:"faults"`
 	Halts      []Halt        `json:"halts"`
 	Usage
@@ -105,6 +106,7 @@ func Build(input Input) *Summary {
 		ListGroups:      input.summarizeListGroups(),
 		Singles:         summarizeGroup(payments, func(p *record.Payment) bool { return p.ListRows == 0 }),
 		Carried:         summarizeGroup(payments, func(p *record.Payment) bool { return p.Carrier != nil }),
+		Sellers:         input.measureSellerWait(),
 		Faults:          input.summarizeFaults(),
 		Halts:           input.summarizeHalts(),
 		Usage:           resources.measureRun(),
@@ -152,6 +154,9 @@ func (s *Summary) String() string {
 	}
 	if s.Carried.Offered > 0 {
 		printGroup("carried payments", s.Carried)
+	}
+	if s.Sellers.Count > 0 {
+		fmt.Fprintf(&text, "%-34s %8d paid    %7d unseen       %v\n", "seller after payer", s.Sellers.Count, s.Sellers.UnseenCount, s.Sellers.Latency)
 	}
 	for _, fault := range s.Faults {
 		printGroup(fault.formatName(), fault.Group, "; ", fault.Backlog)
