@@ -33,13 +33,14 @@ func (s *State) NewBodyBuilder(height, slot uint64) *BodyBuilder {
 // fit. A BodyExecutor accepts the chunks if only the first has office transactions, and each one's accounts are
 // above those of the chunks before it.
 func (b *BodyBuilder) BuildChunk(maxBytes int, batches ...*Batch) (chunk Chunk, omittedCount int) {
-	selected := b.selectTransactions(batches, math.MaxInt)
+	selected := b.selectTransactions(batches, math.MaxInt, math.MaxInt)
 	executableCount := countSelected(selected)
+	selected[ledger.ClassAccount-1] = b.state.limitReads(selected[ledger.ClassAccount-1], b.height, maxChunkReadSize)
 	data, sections := encodeSelection(selected)
 	// Limits count signed bytes, and their ratio to encoded bytes is known only after encoding.
 	for len(data) > maxBytes {
 		signedSize := int64(sumSizes(slices.Concat(selected[:]...)))
-		selected = b.selectTransactions(batches, int(signedSize*int64(max(maxBytes, 0))/int64(len(data))))
+		selected = b.selectTransactions(batches, int(signedSize*int64(max(maxBytes, 0))/int64(len(data))), maxChunkReadSize)
 		if data, sections = encodeSelection(selected); len(data) == 0 {
 			break
 		}
@@ -65,7 +66,8 @@ func (b *BodyBuilder) BuildChunk(maxBytes int, batches ...*Batch) (chunk Chunk, 
 // AdmitChunk fails unless chunk, which another validator has built, holds only transactions of the accounts from
 // first to end - 1, and all of them can execute after the office transactions that b has built.
 func (b *BodyBuilder) AdmitChunk(chunk Chunk, first, end uint32) error {
-	cursor := blockCursor{account: first}
+	var meter readMeter
+	cursor, readSize := blockCursor{account: first}, 0
 	for index := range chunk.batch.candidates {
 		item := &chunk.batch.candidates[index]
 		if item.kind.GetClass() != ledger.ClassAccount || item.account < first || item.account >= end {
@@ -74,12 +76,15 @@ func (b *BodyBuilder) AdmitChunk(chunk Chunk, first, end uint32) error {
 		if b.replacedAccounts[item.account] || !cursor.admit(b.state, item) {
 			return newOrderError(item)
 		}
+		if readSize += meter.chargeTransaction(b.state, item); readSize > maxChunkReadSize {
+			return newReadSizeError(maxChunkReadSize)
+		}
 	}
 	return nil
 }
 
-func (b *BodyBuilder) selectTransactions(batches []*Batch, maxSignedBytes int) selection {
-	selected := b.state.selectTransactions(b.height, batches, maxSignedBytes)
+func (b *BodyBuilder) selectTransactions(batches []*Batch, maxSignedBytes, maxReadSize int) selection {
+	selected := b.state.selectTransactions(b.height, batches, maxSignedBytes, maxReadSize)
 	selected[ledger.ClassOffice-1] = slices.DeleteFunc(selected[ledger.ClassOffice-1], b.isExpiring)
 	for _, item := range selected[ledger.ClassOffice-1] {
 		if item.kind == ledger.KindReplaceKey {

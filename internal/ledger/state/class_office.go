@@ -60,7 +60,7 @@ func getOfficeCost(item *candidate) int {
 func (officeClass) limitSize(items []*candidate, _ uint64, maxBytes int) []*candidate {
 	ranks := make([]rank, len(items))
 	for index, item := range items {
-		ranks[index] = rank{cost: getOfficeCost(item), index: index}
+		ranks[index] = rank{cost: getOfficeCost(item), size: len(item.transaction), index: index}
 	}
 	return keepBestRanked(items, ranks, maxBytes)
 }

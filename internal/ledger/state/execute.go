@@ -68,7 +68,7 @@ type executor struct {
 // execution. Several executions of one height may exist at once.
 // It panics if the state's Storage fails, so a validator executes payments with a BodyExecutor.
 func (s *State) Execute(height uint64, batches []*Batch, maxBodyBytes int) *Execution {
-	selected := s.selectTransactions(height, batches, maxBodyBytes)
+	selected := s.selectTransactions(height, batches, maxBodyBytes, maxBlockReadSize)
 	run := s.newExecutor(height)
 	for index, class := range classes {
 		selected[index] = class.executeTransactions(run, selected[index])

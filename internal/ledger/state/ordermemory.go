@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"maps"
 	"slices"
 
 	"github.com/bilvana/mixledger/internal/base/prefetch"
@@ -96,19 +95,10 @@ func (e *executor) rotateGenerations(edit *orderEdit, kept recordList) {
 // selectKeptEntries returns the entries of older that belong to the lists with the latest entries. It keeps all of a
 // list or none.
 func selectKeptEntries(older, newer recordList) (kept recordList) {
-	lastIndexes := map[ledger.OrderID]uint64{}
-	for entry := range slices.Concat(older, newer).listEntries() {
-		if flags, sentIndex := entry.readHeader(); !entry.isHorizon() && flags&entryIsList != 0 {
-			lastIndexes[entry.getID()] = max(lastIndexes[entry.getID()], sentIndex)
-		}
-	}
-	latest := slices.SortedFunc(maps.Keys(lastIndexes), func(a, b ledger.OrderID) int {
-		return cmp.Or(cmp.Compare(lastIndexes[b], lastIndexes[a]), bytes.Compare(a[:], b[:]))
-	})
-	for _, id := range latest[:min(len(latest), keptListCount)] {
+	for _, list := range findLatestLists(older, newer) {
 		start := len(kept)
 		for entry := range older.listEntries() {
-			if entry.getID() == id {
+			if entry.getID() == list.id {
 				kept = append(kept, entry...)
 			}
 		}
@@ -117,4 +107,32 @@ func selectKeptEntries(older, newer recordList) (kept recordList) {
 		}
 	}
 	return kept
+}
+
+// listEnd is a list with the sent index of its latest entry.
+type listEnd struct {
+	id        ledger.OrderID
+	sentIndex uint64
+}
+
+// findLatestLists returns up to keptListCount lists, the latest first.
+func findLatestLists(generations ...recordList) (latest []listEnd) {
+	for _, records := range generations {
+		for entry := range records.listEntries() {
+			flags, sentIndex := entry.readHeader()
+			if entry.isHorizon() || flags&entryIsList == 0 {
+				continue
+			}
+			if index := slices.IndexFunc(latest, func(list listEnd) bool { return list.id == entry.getID() }); index >= 0 {
+				latest[index].sentIndex = max(latest[index].sentIndex, sentIndex)
+			} else {
+				latest = append(latest, listEnd{entry.getID(), sentIndex})
+			}
+			slices.SortFunc(latest, func(a, b listEnd) int {
+				return cmp.Or(cmp.Compare(b.sentIndex, a.sentIndex), bytes.Compare(a.id[:], b.id[:]))
+			})
+			latest = latest[:min(len(latest), keptListCount)]
+		}
+	}
+	return latest
 }

@@ -3,14 +3,11 @@ package state
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
-	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
@@ -122,35 +119,6 @@ func TestBlockBoundsTheOrderTransactionsOfOneAccount(t *testing.T) {
 		t.Errorf("the block has %d transactions, expected %d and one of the other account", count, maxOrderTransactions)
 	}
 	f.requireOutcomes(transactions[maxOrderTransactions], paidNow)
-}
-
-// countLogReads gives each account a log of logSize bytes, offers its transactions, and returns the bytes that the block reads.
-func countLogReads(t *testing.T, accountCount, logSize int) int {
-	f := newFixture(t, accountCount, 1000)
-	var transactions []ledger.Transaction
-	for account := range uint32(accountCount) {
-		f.state.orders.appendRecords(account, olderGeneration, wire.AppendSized(make([]byte, orderIDSize), make([]byte, logSize)))
-		for range 2 * minOrderTransactions {
-			transactions = append(transactions, f.signSingle(account, ledger.Output{Amount: 1}))
-		}
-	}
-	return logSize * f.executeBatches(testMaxBodyBytes, f.checkTransactions(transactions...)).TransactionCount
-}
-
-func TestBlockBoundsTheLogReadsOfOneAccount(t *testing.T) {
-	if size := countLogReads(t, 1, 300_000); size != 6*300_000 {
-		t.Errorf("the block reads %d bytes, expected the six reads that fit %d", size, maxLogReadSize)
-	}
-}
-
-// A byte of a log takes about 4 ns to compare.
-func TestKnownIssueManyAccountsWithFullOrderLogsSlowABlock(t *testing.T) {
-	const sampleCount, accountCount, bytesPerSecond = 10, 1000, 250_000_000
-	var violation error
-	if size := int64(countLogReads(t, sampleCount, 400_000)) * accountCount / sampleCount; size > bytesPerSecond {
-		violation = fmt.Errorf("%d accounts make a block read %d MB", accountCount, size/1e6)
-	}
-	knownissue.ExpectFailure(t, violation)
 }
 
 func TestEditedListPaysNoRecipientMoreThanItsTotal(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 
 // selectTransactions merges batches into block order. The result depends on the
 // set of transactions only, not on their order or grouping.
-func (s *State) selectTransactions(height uint64, batches []*Batch, maxBodyBytes int) (selected selection) {
+func (s *State) selectTransactions(height uint64, batches []*Batch, maxBodyBytes, maxReadSize int) (selected selection) {
 	count := 0
 	for _, batch := range batches {
 		count += batch.Len()
@@ -30,6 +30,7 @@ func (s *State) selectTransactions(height uint64, batches []*Batch, maxBodyBytes
 	for index, class := range classes {
 		selected[index] = class.resolveConflicts(s, selected[index])
 	}
+	selected[ledger.ClassAccount-1] = s.limitReads(selected[ledger.ClassAccount-1], height, maxReadSize)
 	selected.limitSize(height, maxBodyBytes)
 	return selected
 }
@@ -112,12 +113,8 @@ func (s *State) keepExecutable(items []*candidate) []*candidate {
 	return kept
 }
 
-// Each transaction with orders reads its account's log, so a block holds only as many as read maxLogReadSize bytes.
-const (
-	maxLogReadSize = 2 << 20
-	// minOrderTransactions fill a packet, and a wallet has no more open ones than maxOrderTransactions.
-	minOrderTransactions, maxOrderTransactions = 5, 2 * ledger.WindowSize
-)
+// maxOrderTransactions bounds an account's transactions with orders in a block. A wallet has no more open ones.
+const maxOrderTransactions = 2 * ledger.WindowSize
 
 // blockCursor is the position after the account transactions of a block so far.
 type blockCursor struct {
@@ -141,8 +138,7 @@ func (c *blockCursor) admit(s *State, item *candidate) bool {
 	if item.account < c.account || !isNext || !item.transaction.IsInFormat(format) {
 		return false
 	}
-	if item.hasOrders && c.orderCount >= minOrderTransactions &&
-		(c.orderCount == maxOrderTransactions || (c.orderCount+1)*s.orders.getLog(item.account).getSize() > maxLogReadSize) {
+	if item.hasOrders && c.orderCount == maxOrderTransactions {
 		return false
 	}
 	if c.minSequence = item.sequence + 1; item.hasOrders {
@@ -162,11 +158,9 @@ func compareWithinAccount(a, b *candidate) int {
 // limitPayments keeps what fits maxBytes, with max-min fairness in bytes between
 // accounts. Ties are broken in an order that changes with height.
 func limitPayments(items []*candidate, height uint64, maxBytes int) []*candidate {
-	seed := sha256.Sum256(binary.BigEndian.AppendUint64(nil, height))
-	multiplier, mask := binary.BigEndian.Uint64(seed[:])|1, binary.BigEndian.Uint64(seed[8:])
-	ranks := make([]rank, len(items))
+	ranks, breakTie := make([]rank, len(items)), newTieBreaker(height)
 	for index, item := range items {
-		ranks[index] = rank{tieBreak: (uint64(item.account) ^ mask) * multiplier, index: index}
+		ranks[index] = rank{tieBreak: breakTie(item.account), size: len(item.transaction), index: index}
 		if index > 0 && items[index-1].account == item.account {
 			ranks[index].cost = ranks[index-1].cost + len(items[index-1].transaction)
 			ranks[index].needsPrevious = true
@@ -175,11 +169,19 @@ func limitPayments(items []*candidate, height uint64, maxBytes int) []*candidate
 	return keepBestRanked(items, ranks, maxBytes)
 }
 
+// newTieBreaker returns a pseudorandom function of an account, which changes with height.
+func newTieBreaker(height uint64) func(account uint32) uint64 {
+	seed := sha256.Sum256(binary.BigEndian.AppendUint64(nil, height))
+	multiplier, mask := binary.BigEndian.Uint64(seed[:])|1, binary.BigEndian.Uint64(seed[8:])
+	return func(account uint32) uint64 { return (uint64(account) ^ mask) * multiplier }
+}
+
 // rank orders the item at index for admission to a full block, lowest first.
 type rank struct {
 	cost          int
 	tieBreak      uint64
 	index         int
+	size          int  // what the item takes of the limit
 	needsPrevious bool // the item can execute only after the one at index-1
 }
 
@@ -188,11 +190,10 @@ func keepBestRanked(items []*candidate, ranks []rank, maxBytes int) []*candidate
 		return cmp.Or(cmp.Compare(a.cost, b.cost), cmp.Compare(a.tieBreak, b.tieBreak), cmp.Compare(a.index, b.index))
 	})
 	for _, entry := range ranks {
-		size := len(items[entry.index].transaction)
-		if size > maxBytes || entry.needsPrevious && items[entry.index-1] == nil {
+		if entry.size > maxBytes || entry.needsPrevious && items[entry.index-1] == nil {
 			items[entry.index] = nil
 		} else {
-			maxBytes -= size
+			maxBytes -= entry.size
 		}
 	}
 	return slices.DeleteFunc(items, func(item *candidate) bool { return item == nil })

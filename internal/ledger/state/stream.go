@@ -20,6 +20,8 @@ type BodyExecutor struct {
 	// office holds the office transactions until the first account transaction, because they share one scan of the accounts.
 	office      []*candidate
 	cursor      blockCursor
+	meter       readMeter
+	readSize    int // the charges so far
 	hasPayments bool
 	err         error // once set, every call returns it
 
@@ -75,6 +77,9 @@ func (b *BodyExecutor) executeBatch(batch *Batch) error {
 	}
 	if index := slices.IndexFunc(b.payments, b.run.hasReplacedKey); index >= 0 {
 		return newOrderError(b.payments[index])
+	}
+	if b.readSize += b.meter.sumCharges(state, b.payments); b.readSize > maxBlockReadSize {
+		return newReadSizeError(maxBlockReadSize)
 	}
 	accountClass{}.executeTransactions(b.run, b.payments)
 	// The first allocation assumes that consecutive blocks have similar sizes.
