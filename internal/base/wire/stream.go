@@ -27,12 +27,20 @@ func (r *Reader) loadBytes(size int) bool {
 		return false
 	}
 	buffer := make([]byte, min(max(size, streamBufferSize), r.Len()))
-	count, err := io.ReadFull(r.stream.source, buffer[copy(buffer, r.data):])
+	if !r.readSource(buffer[copy(buffer, r.data):]) {
+		return false
+	}
+	r.data = buffer
+	return true
+}
+
+// readSource reports whether it has filled destination, which must not exceed the remaining size.
+func (r *Reader) readSource(destination []byte) bool {
+	count, err := io.ReadFull(r.stream.source, destination)
 	if err != nil {
 		*r = Reader{err: fmt.Errorf("read input: %w", err)}
 		return false
 	}
-	r.data = buffer
 	if r.stream.remainingSize -= count; r.stream.remainingSize == 0 {
 		r.stream = nil
 	}
@@ -44,8 +52,13 @@ func (r *Reader) Read(destination []byte) (int, error) {
 	if r.err == nil && r.Len() == 0 {
 		return 0, io.EOF
 	}
-	if len(r.data) == 0 {
-		r.loadBytes(1)
+	if len(r.data) == 0 && r.stream != nil {
+		// A Reader of this Reader has a buffer of its own.
+		destination = destination[:min(len(destination), r.Len())]
+		if !r.readSource(destination) {
+			return 0, r.err
+		}
+		return len(destination), nil
 	}
 	return copy(destination, r.Bytes(min(len(destination), len(r.data)))), r.err
 }

@@ -23,15 +23,20 @@ func (c *Client) selectOffer() protocol.SnapshotOffer {
 	if offer := c.getSummary().offer; offer.Height > c.commonOffer.Height {
 		c.commonOffer = offer
 	}
-	lastUselessHeight := c.height + 1 + c.roster.Parameters.SnapshotBlocks/4
 	isProgressing := slices.ContainsFunc(c.downloads, func(d *download) bool { return c.config.GetTime().Before(d.progressDeadline) })
-	if !isProgressing || c.selectedOffer.Height <= lastUselessHeight {
+	if !isProgressing || !c.isWorthDownloading(c.selectedOffer) {
 		c.selectedOffer = c.commonOffer
 	}
-	if c.selectedOffer.Height <= lastUselessHeight {
+	if !c.isWorthDownloading(c.selectedOffer) {
 		return protocol.SnapshotOffer{}
 	}
 	return c.selectedOffer
+}
+
+// isWorthDownloading reports whether the blocks up to offer may be larger than it.
+func (c *Client) isWorthDownloading(offer protocol.SnapshotOffer) bool {
+	const peakBlockSize = 4 << 20
+	return offer.Height > c.height+1+max(c.roster.Parameters.SnapshotBlocks/4, uint64(offer.Size/peakBlockSize))
 }
 
 // isResumable reports whether the chunks of d outlast the failure of all sources: a third of the stake has confirmed

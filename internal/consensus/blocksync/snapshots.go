@@ -67,7 +67,7 @@ func prependProof(proof chain.BlockProof, writeContent func(io.Writer) error) fu
 	}
 }
 
-// Load passes the snapshot of height to adopt, and serves it if adopt succeeds.
+// Load passes the snapshot of height to adopt, which must read all of it, and serves it if adopt succeeds.
 func (s *Snapshots) Load(height uint64, adopt func(proof chain.BlockProof, content *wire.Reader) error) error {
 	return store.ReadSnapshot(s.fs, height, func(file *io.SectionReader) error {
 		reader := wire.NewStreamReader(file, int(file.Size()))
@@ -75,14 +75,12 @@ func (s *Snapshots) Load(height uint64, adopt func(proof chain.BlockProof, conte
 		if err := reader.Err(); err != nil {
 			return err
 		}
-		contentHash, err := hashContent(io.NewSectionReader(file, int64(len(proof.Append(nil))), file.Size()))
-		if err != nil {
+		contentHash, contentSize := sha256.New(), int64(reader.Len())
+		content := io.TeeReader(io.NewSectionReader(file, file.Size()-contentSize, contentSize), contentHash)
+		if err := adopt(proof, wire.NewStreamReader(content, int(contentSize))); err != nil {
 			return err
 		}
-		if err := adopt(proof, reader); err != nil {
-			return err
-		}
-		s.addServed(proof, file.Size(), contentHash)
+		s.addServed(proof, file.Size(), chain.Hash(contentHash.Sum(nil)))
 		return nil
 	})
 }

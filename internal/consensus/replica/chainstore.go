@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"io"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -15,8 +14,6 @@ import (
 	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 	"github.com/bilvana/mixledger/internal/storage/store"
 )
-
-const snapshotScrubInterval = time.Minute
 
 // chainStore holds the committed chain: its tip in memory, and its blocks, roster transitions and snapshots on the disk.
 type chainStore struct {
@@ -110,8 +107,8 @@ func (s *chainStore) commitBlock(b *block, certificate chain.Certificate, isInLo
 			return
 		}
 	}
-	if s.state.FlushOrders(); record.Height%s.parameters.SnapshotBlocks == 0 {
-		s.writeSnapshot()
+	if s.state.FlushOrders(); s.isSnapshotDue() {
+		s.startSnapshot()
 	}
 }
 
@@ -160,51 +157,6 @@ func (s *chainStore) scrubBlock() {
 	const scrubPeriod = 4
 	if height := s.proof.Header.Height; s.err == nil && height > 0 && s.random.IntN(scrubPeriod) == 0 {
 		_, _ = s.readRecord(1 + s.random.Uint64N(height))
-	}
-}
-
-// scrubSnapshot replaces the newest snapshot if it is corrupt or unreadable. Serving its chunks detects no corruption.
-// It waits for a halt, since a running chain replaces the snapshot anyway.
-func (s *chainStore) scrubSnapshot() {
-	height := s.snapshots.GetOffer().Height
-	if height == 0 || !s.clock.isDue(s.snapshotScrubAt) || !s.clock.startComputation() {
-		return
-	}
-	s.snapshotScrubAt = s.clock.now.Add(snapshotScrubInterval)
-	if err := store.VerifySnapshot(s.config.FS, height); err != nil {
-		s.logger.Warn("snapshot is unusable; writing a new one", "height", height, "error", err)
-		s.writeSnapshot()
-	}
-}
-
-// writeSnapshot stores the state after the last block.
-func (s *chainStore) writeSnapshot() {
-	s.recordError(s.snapshots.Write(s.clock.now, s.proof, s.writeSnapshotContent))
-	s.emit(snapshotWritten)
-}
-
-// preserveState stores that state in a file that only the operator removes.
-func (s *chainStore) preserveState() {
-	s.countSlowPath("state preserved")
-	s.logger.Warn("no peer has shown its block at the last stored height, so a snapshot may be of another chain; preserving the state",
-		"height", s.proof.Header.Height, "hash", s.proof.Header.Hash(), "file_prefix", store.PreservedPrefix)
-	s.recordError(s.snapshots.Preserve(s.proof, s.writeSnapshotContent))
-}
-
-// writeSnapshotContent writes the last block's extension, the directory and the ledger.
-func (s *chainStore) writeSnapshotContent(output io.Writer) error {
-	if _, err := output.Write(s.directory.Append(s.extension.Append(nil))); err != nil {
-		return err
-	}
-	return s.state.WriteSnapshot(output)
-}
-
-// writeSkippedSnapshot stores a replayed state if it is that of the last snapshot that was due. A crash has then
-// interrupted the write, or the file is unusable.
-func (s *chainStore) writeSkippedSnapshot() {
-	height, period := s.proof.Header.Height, s.parameters.SnapshotBlocks
-	if height%period == 0 && height > s.snapshots.GetOffer().Height && s.blocks.GetLastHeight()-height < period {
-		s.writeSnapshot()
 	}
 }
 

@@ -74,6 +74,7 @@ func (r *Replica) listTasks() []task {
 		{func() { r.current.gossip.broadcastStatus(r.current.round) }, roundChanges | votesSent | planChanged},
 		{r.downloadBlocks, roundChanges | suspectsChanged | messageReceived | certificateAdded | proposalProgressed | blockAdded | downloadConsumed},
 		{r.server.Poll, requestQueued},
+		{r.store.continueSnapshot, roundEntered | scheduleChanged},
 		{r.store.scrubSnapshot, roundEntered | snapshotWritten},
 		{r.scrubSmallFiles, roundEntered},
 		{r.guard.saveWitnesses, messageReceived | certificateAdded | roundEntered},

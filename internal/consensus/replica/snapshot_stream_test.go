@@ -144,3 +144,30 @@ func TestRestartReusesTheOrderFileAndIgnoresItsContents(t *testing.T) {
 		t.Errorf("%d was paid after %d rebuilds, expected %d after none", paid, count, 9*ledger.MaxParts)
 	}
 }
+
+func TestLargeSnapshotIsWrittenInStepsAfterItsCommit(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, 4, func(n *testNetwork) {
+		n.genesis.Parameters.SnapshotBlocks = 2
+		n.allocation = append(n.allocation, make(ledger.Allocation, 75_000)...)
+	})
+	node, hasPaused := n.nodes[0], false
+	n.runUntil(time.Minute, "the snapshot", func() bool {
+		hasPaused = hasPaused || node.store.state.IsWritingSnapshot()
+		return node.store.snapshots.GetOffer().Height > 0
+	})
+	expected := node.store.snapshots.GetOffer()
+	if !hasPaused || expected.Height != 2 || node.getHeight() != 2 {
+		t.Fatalf("hasPaused is %v, and the offer at height %d is %+v; expected that of height 2, before the next block", hasPaused, node.getHeight(), expected)
+	}
+	n.runUntil(time.Minute, "the next snapshot's first step", node.store.state.IsWritingSnapshot)
+	n.requireNoError(node.Close())
+	if names, _ := node.fs.ListFiles(); slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "snapshot-00000000000000000004") }) {
+		t.Errorf("an aborted snapshot has left one of %q", names)
+	}
+	node.restartWith(node.fs)
+	n.runUntil(time.Minute, "the repeated snapshot", func() bool {
+		offer := node.store.snapshots.GetOffer()
+		return offer.Height == 4 && offer == n.nodes[1].store.snapshots.GetOffer()
+	})
+}

@@ -310,6 +310,9 @@ func (s *State) SetStorage(storage Storage) {
 	}
 }
 
-// Close releases the file of a state with a Storage. Only the writer calls it, and the methods of other goroutines
+// Close aborts any running snapshot, and releases the file of a state with a Storage. Only the writer calls it, and the methods of other goroutines
 // remain usable.
-func (s *State) Close() error { return s.orders.closeFile() }
+func (s *State) Close() error {
+	s.abortSnapshot()
+	return s.orders.closeFile()
+}

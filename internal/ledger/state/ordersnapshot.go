@@ -24,7 +24,7 @@ type logReader struct {
 	records  recordList
 }
 
-// readGeneration is orderTable.readGeneration. The table must not be used between two calls.
+// readGeneration is orderTable.readGeneration. The table must not be used between two calls for one page.
 func (r *logReader) readGeneration(account uint32, generationIndex int) recordList {
 	t, pageIndex := r.table, int(account/orderPageSize)
 	if t.getGeneration(account, generationIndex).size == 0 {
@@ -50,14 +50,21 @@ func (r *logReader) readGeneration(account uint32, generationIndex int) recordLi
 	return r.records
 }
 
-// writeTo writes the logs of accountCount accounts.
-func (t *orderTable) writeTo(file codec.FileWriter, accountCount int) error {
+// writeTo writes the logs of job's accounts.
+func (t *orderTable) writeTo(file codec.FileWriter, job *snapshotJob) error {
 	reader := logReader{table: t}
-	for account := range uint32(accountCount) {
-		for generationIndex := range newerGeneration + 1 {
-			records := reader.readGeneration(account, generationIndex)
-			file.WriteBytes(binary.AppendUvarint(file.AvailableBuffer(), uint64(len(records)/t.getUnitSize())))
-			file.WriteBytes(records)
+	for job.nextAccount < job.accountCount && t.err == nil {
+		end := min(job.nextAccount+orderPageSize, job.accountCount)
+		for account := job.nextAccount; account < end; account++ {
+			for generationIndex := range newerGeneration + 1 {
+				records := job.readGeneration(reader.readGeneration, account, generationIndex)
+				file.WriteBytes(binary.AppendUvarint(file.AvailableBuffer(), uint64(len(records)/t.getUnitSize())))
+				file.WriteBytes(records)
+			}
+		}
+		job.finishPage(end)
+		if err := job.endFullStep(); err != nil {
+			return err
 		}
 	}
 	return t.err

@@ -96,6 +96,7 @@ type orderTable struct {
 	listEnds map[uint32][2]uint64
 	// usedPageCount counts the pages with logs, and pendingSize the bytes of their pending lists.
 	usedPageCount, pendingSize int
+	totalSize                  int64 // of all generations
 	orderFile
 }
 
@@ -197,6 +198,7 @@ func (t *orderTable) appendRecords(account uint32, generationIndex int, records 
 		t.filters.addElement()
 		generation.filterNumber = uint32(t.filters.length)
 	}
+	t.totalSize += int64(len(records))
 	filter := t.filters.getElement(int(generation.filterNumber - 1))
 	for key := range t.listFilterKeys(records) {
 		filter.addHash(hashFilterKey(key))
@@ -233,6 +235,7 @@ func (t *orderTable) rotateLog(account uint32) {
 		}
 	}
 	t.replacePending(page, kept)
+	t.totalSize -= int64(page.getSlot(dropped).size)
 	page.getSlot(dropped).size, page.getSlot(dropped).checksum = 0, 0
 	page.rotationParities ^= 1 << (account % orderPageSize)
 	if listEnds, found := t.listEnds[account]; found {

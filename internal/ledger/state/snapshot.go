@@ -20,7 +20,12 @@ const snapshotMagic = "MXLSNAP"
 
 // WriteSnapshot writes the whole state. Equal states give equal bytes. Only the writer calls it.
 func (s *State) WriteSnapshot(output io.Writer) error {
-	file := codec.NewFileWriter(output)
+	return s.writeSnapshot(new(snapshotJob), output)
+}
+
+func (s *State) writeSnapshot(job *snapshotJob, output io.Writer) error {
+	job.output = output
+	file, format, officeLog, systemState := codec.NewFileWriter(job), s.summary.Format, s.officeLog, s.system
 	buffer := append([]byte(snapshotMagic), byte(s.summary.Format))
 	buffer = binary.AppendUvarint(append(buffer, s.chainID[:]...), s.summary.Height)
 	file.WriteBytes(s.summary.Supply.AppendTo(buffer))
@@ -33,17 +38,21 @@ func (s *State) WriteSnapshot(output io.Writer) error {
 	file.WriteBytes(binary.AppendUvarint(nil, uint64(len(s.accounts))))
 	for index := range s.accounts {
 		file.WriteBytes(s.accounts[index].AppendTo(file.AvailableBuffer(), s.summary.Format))
-	}
-	if s.summary.Format >= chain.Format3 {
-		if err := s.orders.writeTo(file, len(s.accounts)); err != nil {
+		if err := job.endFullStep(); err != nil {
 			return err
 		}
 	}
-	file.WriteBytes(binary.AppendUvarint(nil, uint64(len(s.officeLog))))
-	for index := range s.officeLog {
-		file.WriteBytes(s.officeLog[index].AppendTo(file.AvailableBuffer(), s.summary.Format))
+	// The state may change from here on.
+	if job.hasAccounts, job.accountCount = true, uint32(len(s.accounts)); format >= chain.Format3 {
+		if err := s.orders.writeTo(file, job); err != nil {
+			return err
+		}
 	}
-	file.WriteBytes(s.system.AppendTo(nil, s.summary.Format))
+	file.WriteBytes(binary.AppendUvarint(nil, uint64(len(officeLog))))
+	for index := range officeLog {
+		file.WriteBytes(officeLog[index].AppendTo(file.AvailableBuffer(), format))
+	}
+	file.WriteBytes(systemState.AppendTo(nil, format))
 	return file.Finish()
 }
 
@@ -84,6 +93,7 @@ func ReadBoundedSnapshot(genesis *chain.Genesis, input *wire.Reader, storage Sto
 		return nil, errors.Join(fmt.Errorf("ledger: decode snapshot: %w", err), state.Close())
 	}
 	state.buildIndexes(genesis)
+	state.snapshotWork = state.countWork()
 	return state, nil
 }
 
@@ -119,6 +129,7 @@ func (s *State) readFrom(reader *wire.Reader, genesis *chain.Genesis, maxMemoryB
 	s.accounts = make([]ledger.Account, accountCount)
 	for index := range s.accounts {
 		s.accounts[index].ReadFrom(reader, format)
+		s.sentCount += s.accounts[index].Sent.Count
 	}
 	reserveMemory(min(int64(accountCount)*maxOrderMemory, 2*int64(reader.Len())))
 	if format >= chain.Format3 {

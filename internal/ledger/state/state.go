@@ -32,6 +32,9 @@ type State struct {
 	// spareChanges holds the buffers of the last committed execution. Only the writer uses it.
 	spareChanges *changeSet
 	orders       orderTable
+	snapshot     *snapshotJob // nil unless one is running
+	// sentCount sums Sent.Count of all accounts, and snapshotWork is countWork at the last snapshot.
+	sentCount, snapshotWork uint64
 
 	// The writer reads the fields below without the mutex.
 	mutex    sync.RWMutex
@@ -93,6 +96,7 @@ func (s *State) Commit(execution *Execution) {
 	}
 	expanded := expandNewKeys(changes)
 	s.FlushOrders()
+	s.protectSnapshot(&changes.orders)
 	s.orders.commit(&changes.orders)
 
 	s.mutex.Lock()
@@ -103,7 +107,9 @@ func (s *State) Commit(execution *Execution) {
 		if index+prefetch.Distance < len(changes.numbers) {
 			prefetch.RequestValue(&s.accounts[changes.numbers[index+prefetch.Distance]])
 		}
-		s.accounts[number] = changes.getAccountAt(uint32(index)).Account
+		account := &changes.getAccountAt(uint32(index)).Account
+		s.sentCount += account.Sent.Count - s.accounts[number].Sent.Count
+		s.accounts[number] = *account
 	}
 	s.commitTree(changes)
 	if len(changes.newKeys) > 0 {

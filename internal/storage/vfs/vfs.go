@@ -100,8 +100,24 @@ func writeAndSync(file File, write func(*io.OffsetWriter) error) error {
 	if err := file.Truncate(0); err != nil {
 		return err
 	}
-	if err := write(io.NewOffsetWriter(file, 0)); err != nil {
+	if err := write(io.NewOffsetWriter(&syncingWriter{file: file}, 0)); err != nil {
 		return err
 	}
 	return file.Sync()
+}
+
+// maxUnsyncedBytes keeps the last sync of a large file short, and also those of other files meanwhile.
+const maxUnsyncedBytes = 8 << 20
+
+type syncingWriter struct {
+	file          File
+	unsyncedBytes int
+}
+
+func (w *syncingWriter) WriteAt(data []byte, offset int64) (int, error) {
+	count, err := w.file.WriteAt(data, offset)
+	if w.unsyncedBytes += count; err == nil && w.unsyncedBytes >= maxUnsyncedBytes {
+		w.unsyncedBytes, err = 0, w.file.Sync()
+	}
+	return count, err
 }
