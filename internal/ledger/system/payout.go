@@ -78,7 +78,7 @@ type format4Fields struct {
 	rowSources []rowSource
 	rowHeights []rowHeight
 	// keptRows holds the paid rows, once format 4 has deleted the pages.
-	keptRows []ledger.Output
+	keptRows keptRows
 }
 
 // IsApproved reports whether an approval has taken effect. p may be nil.
@@ -196,12 +196,12 @@ func (p *Payout) computeDigest() {
 	if p.Funding != (Funding{}) {
 		p.digest = chain.ComputeHash("funded payout", p.Funding.appendTo(p.digest[:]))
 	}
-	if encoded = p.appendFormat4Fields(nil); slices.Max(encoded) != 0 {
+	if encoded = p.appendFormat4Fields(nil, chain.Format4); slices.Max(encoded) != 0 {
 		p.digest = chain.ComputeHash("revised payout", slices.Concat(p.digest[:], encoded))
 	}
 }
 
-func (f *format4Fields) appendFormat4Fields(buffer []byte) []byte {
+func (f *format4Fields) appendFormat4Fields(buffer []byte, format chain.Format) []byte {
 	buffer = append(appendUvarints(buffer, f.approvalHeight, f.revisionHeight), f.revisionSalt[:]...)
 	buffer = appendUvarints(wire.AppendList(buffer, f.repeatedIDs), uint64(len(f.rowSources)))
 	for _, row := range f.rowSources {
@@ -211,14 +211,13 @@ func (f *format4Fields) appendFormat4Fields(buffer []byte) []byte {
 	for _, row := range f.rowHeights {
 		buffer = appendUvarints(buffer, uint64(row.recipient), row.height)
 	}
-	buffer = appendUvarints(buffer, uint64(len(f.keptRows)))
-	for _, row := range f.keptRows {
-		buffer = appendUvarints(buffer, uint64(row.Recipient), row.Amount)
+	if format == chain.Format4 {
+		return f.keptRows.appendList(buffer)
 	}
-	return buffer
+	return wire.AppendSized(buffer, f.keptRows.packed)
 }
 
-func readFormat4Fields(reader *wire.Reader, maxRowCount int) (f format4Fields) {
+func readFormat4Fields(reader *wire.Reader, format chain.Format, maxRowCount int) (f format4Fields) {
 	f.approvalHeight, f.revisionHeight = reader.Uvarint(), reader.Uvarint()
 	reader.Fill(f.revisionSalt[:])
 	f.repeatedIDs = wire.ReadList(reader, ledger.MaxRepeats, ledger.ReadPayoutID)
@@ -228,9 +227,11 @@ func readFormat4Fields(reader *wire.Reader, maxRowCount int) (f format4Fields) {
 	f.rowHeights = wire.ReadList(reader, maxRowCount, func(reader *wire.Reader) rowHeight {
 		return rowHeight{codec.ReadAccountNumber(reader), reader.Uvarint()}
 	})
-	f.keptRows = wire.ReadList(reader, maxKeptRows, func(reader *wire.Reader) ledger.Output {
-		return ledger.Output{Recipient: codec.ReadAccountNumber(reader), Amount: reader.Uvarint()}
-	})
+	if format == chain.Format4 {
+		f.keptRows = readKeptList(reader)
+	} else {
+		f.keptRows = readPackedRows(reader)
+	}
 	return f
 }
 
@@ -282,7 +283,7 @@ func (p *Payout) appendTo(buffer []byte, format chain.Format) []byte {
 	if buffer = p.Funding.appendTo(buffer); format == chain.Format3 {
 		return buffer
 	}
-	return p.appendFormat4Fields(buffer)
+	return p.appendFormat4Fields(buffer, format)
 }
 
 func readPayout(reader *wire.Reader, format chain.Format) *Payout {
@@ -320,7 +321,7 @@ func readPayout(reader *wire.Reader, format chain.Format) *Payout {
 		record.Funding = readFunding(reader)
 	}
 	if format >= chain.Format4 {
-		record.format4Fields = readFormat4Fields(reader, len(record.pages)*payoutPageSize)
+		record.format4Fields = readFormat4Fields(reader, format, len(record.pages)*payoutPageSize)
 	}
 	record.computeDigest()
 	return record

@@ -59,11 +59,11 @@ func NewCandidate(name string, outputs []ledger.Output) *Payout {
 }
 
 // Encode inverts DecodePayout.
-func (p *Payout) Encode() []byte { return p.appendTo(nil, chain.CurrentFormat) }
+func (p *Payout) Encode() []byte { return p.appendTo(nil, chain.Format4) }
 
-// DecodePayout parses a payout of the current format.
+// DecodePayout parses a payout of format 4 or later. Format 5 changes only its form in a snapshot.
 func DecodePayout(data []byte) (*Payout, error) {
-	return wire.Decode(data, func(reader *wire.Reader) *Payout { return readPayout(reader, chain.CurrentFormat) })
+	return wire.Decode(data, func(reader *wire.Reader) *Payout { return readPayout(reader, chain.Format4) })
 }
 
 // EncodeCandidate inverts DecodeCandidate.
@@ -89,7 +89,7 @@ type rowPair struct {
 // listRowPairs yields each recipient that has a row in both p and candidate.
 func (p *Payout) listRowPairs(candidate *Payout) iter.Seq[rowPair] {
 	return func(yield func(rowPair) bool) {
-		for _, kept := range p.keptRows {
+		for kept := range p.keptRows.listRows {
 			row := candidate.GetRow(kept.Recipient)
 			if row.Amount != 0 && !yield(rowPair{kept.Recipient, PayoutRow{Amount: kept.Amount, Paid: true}, row}) {
 				return
@@ -136,7 +136,7 @@ func (p *Payout) isAdded(recipient uint32, row PayoutRow) bool {
 
 // HasOnlyDigest reports whether p has paid rows of which only the digest of its latest approval remains.
 func (p *Payout) HasOnlyDigest() bool {
-	return p.PaidCount > 0 && len(p.pages) == 0 && len(p.keptRows) == 0 && p.isRevised()
+	return p.PaidCount > 0 && len(p.pages) == 0 && p.keptRows.count == 0 && p.isRevised()
 }
 
 // newDeletedCopyPredicate returns a function that reports whether a payout has only the digest of an approval with exactly

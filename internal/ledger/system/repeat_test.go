@@ -24,16 +24,16 @@ func TestSimilarNames(t *testing.T) {
 
 func TestEarliestPayoutLosesItsKeptRowsBeyondTheLimit(t *testing.T) {
 	state := NewState(&chain.Roles{})
-	for index, keptCount := range []int{2, maxKeptRows - 2, 0} {
+	for index, keptCount := range []int{2, maxKeptRowsV4 - 2, 0} {
 		payout := NewCandidate("", nil)
-		payout.Payers, payout.ApprovalNumber, payout.keptRows = []uint32{0}, uint64(index+1), make([]ledger.Output, keptCount)
+		payout.Payers, payout.ApprovalNumber, payout.keptRows = []uint32{0}, uint64(index+1), buildKeptRows(0, keptCount, 1)
 		state.Payouts[ledger.PayoutID{byte(index)}] = payout
 	}
 	editor := state.NewEditor(&chain.Protocol{Format: chain.Format4}, 1, 0)
 	editor.editPayout(ledger.PayoutID{2}).setRow(1, PayoutRow{Amount: 5, Paid: true})
 	editor.keepPaidRows(ledger.PayoutID{2}, editor.next.newApprovalOrder(nil))
-	for index, expected := range []int{0, maxKeptRows - 2, 1} {
-		if actual := len(editor.GetPayout(ledger.PayoutID{byte(index)}).keptRows); actual != expected {
+	for index, expected := range []int{0, maxKeptRowsV4 - 2, 1} {
+		if actual := editor.GetPayout(ledger.PayoutID{byte(index)}).keptRows.count; actual != expected {
 			t.Errorf("payout index %d keeps %d rows, expected %d", index, actual, expected)
 		}
 	}
@@ -41,9 +41,9 @@ func TestEarliestPayoutLosesItsKeptRowsBeyondTheLimit(t *testing.T) {
 
 func TestLimitRowsBeyondTheKeptLimitAreForgotten(t *testing.T) {
 	state, row := NewState(&chain.Roles{}), ledger.Output{Recipient: 1, Amount: 5}
-	for index, keptRows := range [][]ledger.Output{{row}, make([]ledger.Output, maxKeptRows-1), nil} {
+	for index, kept := range []keptRows{buildKeptRows(row.Recipient, 1, row.Amount), buildKeptRows(0, maxKeptRowsV4-1, 1), {}} {
 		payout := NewCandidate("", nil)
-		payout.Payers, payout.ApprovalNumber, payout.keptRows = []uint32{0}, uint64(index+1), keptRows
+		payout.Payers, payout.ApprovalNumber, payout.keptRows = []uint32{0}, uint64(index+1), kept
 		state.Payouts[ledger.PayoutID{byte(index)}] = payout
 	}
 	isRecognised := func(state *State) bool {
@@ -51,12 +51,12 @@ func TestLimitRowsBeyondTheKeptLimitAreForgotten(t *testing.T) {
 		return slices.ContainsFunc(repeats, func(repeat Repeat) bool { return repeat.NeedsName })
 	}
 	if !isRecognised(state) {
-		t.Fatal("the row is not recognised at maxKeptRows")
+		t.Fatal("the row is not recognised at maxKeptRowsV4")
 	}
 	editor := state.NewEditor(&chain.Protocol{Format: chain.Format4}, 1, 0)
 	editor.editPayout(ledger.PayoutID{2}).setRow(2, PayoutRow{Amount: 5, Paid: true})
 	editor.keepPaidRows(ledger.PayoutID{2}, editor.next.newApprovalOrder(nil))
 	if isRecognised(editor.Finish(Supply{})) {
-		t.Error("the oldest row is kept beyond maxKeptRows")
+		t.Error("the oldest row is kept beyond maxKeptRowsV4")
 	}
 }

@@ -17,8 +17,14 @@ const (
 	maxRetainedPages   = 2 * ledger.MaxAccounts / payoutPageSize
 )
 
-// maxKeptRows bounds the paid rows that remain of the other closed payouts, to 34 MB.
-const maxKeptRows = ledger.MaxAccounts
+// Limits on the paid rows that remain of the other closed payouts.
+const (
+	// maxKeptBytes holds 22 payouts to 1.5 million accounts if each has up to 64 amounts, and any maxKeptRowsV4 rows.
+	maxKeptBytes  = 32 << 20
+	maxKeptRowsV4 = ledger.MaxAccounts
+	// A payout is packed and hashed again only to lose more than one in maxUnremovedShare of its kept rows.
+	maxUnremovedShare = 16
+)
 
 // CheckPayoutRow returns OutcomeConfirmed if payer may pay output under the payout with id now.
 func (e *Editor) CheckPayoutRow(id ledger.PayoutID, payer uint32, output ledger.Output) ledger.Outcome {
@@ -108,26 +114,37 @@ func (e *Editor) evictClosedRows(log []Record) {
 
 // keepPaidRows stores the paid rows of the payout with evictedID, which is editable and about to lose its pages. The payouts that it
 // covers lose their equal kept rows, since an approval that repeats such a row must cover it anyway. The earliest
-// payouts then lose all theirs, until at most maxKeptRows remain.
+// payouts then lose all theirs, until the others are within the limit.
 func (e *Editor) keepPaidRows(evictedID ledger.PayoutID, order *approvalOrder) {
 	evicted, covered := e.next.Payouts[evictedID], newCoverage(order)
 	covered.addNamed(evictedID, 0)
 	isKeptAgain := func(row ledger.Output) bool {
 		return evicted.GetRow(row.Recipient) == PayoutRow{Amount: row.Amount, Paid: true}
 	}
+	isFormat4 := e.protocol.Format == chain.Format4
 	for id := range covered.heights {
-		if rows := e.next.Payouts[id].keptRows; slices.ContainsFunc(rows, isKeptAgain) {
-			// The second copy releases the capacity of the first.
-			e.editPayout(id).keptRows = append([]ledger.Output(nil), slices.DeleteFunc(slices.Clone(rows), isKeptAgain)...)
+		rows, equalCount := e.next.Payouts[id].keptRows, 0
+		for row := range rows.listRows {
+			if isKeptAgain(row) {
+				equalCount++
+			}
+		}
+		if equalCount > rows.count/maxUnremovedShare || isFormat4 && equalCount > 0 {
+			e.editPayout(id).keptRows = rows.removeRows(isKeptAgain)
 		}
 	}
-	evicted.keptRows = slices.DeleteFunc(evicted.ListApproved(), func(row ledger.Output) bool { return !isKeptAgain(row) })
-	evicted.keptRows = append([]ledger.Output(nil), evicted.keptRows...)
-	rowCount := 0
+	evicted.keptRows = packRows(func(yield func(ledger.Output) bool) {
+		for recipient, row := range evicted.ListRows() {
+			if row.Paid && !row.Reversed && !yield(ledger.Output{Recipient: recipient, Amount: row.Amount}) {
+				return
+			}
+		}
+	})
+	rowCount, size := 0, 0
 	for _, id := range order.latestFirst {
-		count := len(e.next.Payouts[id].keptRows)
-		if rowCount += count; count > 0 && rowCount > maxKeptRows {
-			e.editPayout(id).keptRows = nil
+		rows := e.next.Payouts[id].keptRows
+		if rowCount, size = rowCount+rows.count, size+len(rows.packed); rows.count > 0 && (size > maxKeptBytes && !isFormat4 || rowCount > maxKeptRowsV4 && isFormat4) {
+			e.editPayout(id).keptRows = keptRows{}
 		}
 	}
 }
