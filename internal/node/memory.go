@@ -1,6 +1,8 @@
 package node
 
 import (
+	"math"
+	"os"
 	"runtime/debug"
 
 	"github.com/prometheus/procfs"
@@ -8,7 +10,10 @@ import (
 
 // readAvailableMemory returns the bytes that the host can give without swapping, and at most GOMEMLIMIT.
 func readAvailableMemory() int64 {
-	limit := debug.SetMemoryLimit(-1)
+	limit := int64(math.MaxInt64)
+	if os.Getenv("GOMEMLIMIT") != "" { // Any other limit is that of heapreserve, which follows the live heap.
+		limit = debug.SetMemoryLimit(-1)
+	}
 	if available := readMemoryInfo().MemAvailableBytes; available != nil {
 		return min(limit, int64(*available))
 	}
@@ -28,10 +33,13 @@ func readMemoryInfo() (info procfs.Meminfo) {
 	return info
 }
 
+// baseHeapBytes is the heap that a validator uses beside its state and its blocks.
+const baseHeapBytes = 24 << 20
+
 // estimateBlockMemory returns the heap that a validator uses for the largest block that it should expect: half of the
 // accounts pay, up to what the block's size limits admit.
 func estimateBlockMemory(accountCount uint32, uplinkBitsPerSecond int64, maxBlockBytes int) int64 {
-	const baseBytes, bytesPerPayment, encodedPaymentSize, uplinkBitsPerPayment = 24 << 20, 1300, 36, 100
+	const bytesPerPayment, encodedPaymentSize, uplinkBitsPerPayment = 1300, 36, 100
 	paymentCount := min(int64(accountCount)/2, uplinkBitsPerSecond/uplinkBitsPerPayment, int64(maxBlockBytes)/encodedPaymentSize, 400_000)
-	return baseBytes + paymentCount*bytesPerPayment
+	return baseHeapBytes + paymentCount*bytesPerPayment
 }

@@ -10,23 +10,34 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
+	"sync/atomic"
 )
 
-// headroomPercent is the garbage that may accumulate, relative to the live heap, once that outgrows the reserve.
-const headroomPercent = 50
+// Once the live heap outgrows the reserve, garbage may accumulate up to half of its size. A collection costs time only
+// for objects with pointers, so beyond maxPlainHeadroom only those count.
+const maxPlainHeadroom = 64 << 20
+
+var (
+	// reservedBytes is the least limit of the heap.
+	reservedBytes  atomic.Int64
+	startFollowing = sync.OnceFunc(func() { followLiveHeap(struct{}{}) })
+)
 
 // Reserve maps extraBytes of heap beyond what is live now, and from then on collects garbage only when that is used
-// up. It affects the whole process, so call it once. It does nothing if GOGC or GOMEMLIMIT is set.
+// up. It affects the whole process, and a later call replaces an earlier one. It does nothing if GOGC or GOMEMLIMIT is set.
 func Reserve(extraBytes int64) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
-	runtime.GC()
-	liveBytes := readMemoryUse().liveBytes
+	// The garbage of a start would otherwise stay resident beside the reserve.
+	debug.FreeOSMemory()
+	reservedBytes.Store(readMemoryUse().liveBytes + extraBytes)
 	debug.SetGCPercent(-1)
+	updateLimit()
 	touchPages(make([]byte, extraBytes))
 	runtime.GC()
-	followLiveHeap(liveBytes + extraBytes)
+	startFollowing()
 }
 
 // CollectIfUsed collects garbage if the heap is three quarters full. Call it between two peaks, so that the next one
@@ -45,28 +56,34 @@ func touchPages(memory []byte) {
 }
 
 type memoryUse struct {
-	liveBytes     int64 // that the last collection kept
-	objectBytes   int64 // live or not yet collected
-	overheadBytes int64 // of the runtime, outside the heap
+	liveBytes      int64 // that the last collection kept
+	scannableBytes int64 // of objects with pointers
+	objectBytes    int64 // live or not yet collected
+	overheadBytes  int64 // of the runtime, outside the heap
 }
 
 func readMemoryUse() memoryUse {
 	samples := []metrics.Sample{
-		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
-		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}, {Name: "/memory/classes/total:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
 	}
 	metrics.Read(samples)
-	overheadBytes := int64(samples[1].Value.Uint64())
-	for _, sample := range samples[2:] {
+	overheadBytes := int64(samples[2].Value.Uint64())
+	for _, sample := range samples[3:] {
 		overheadBytes -= int64(sample.Value.Uint64())
 	}
-	return memoryUse{int64(samples[0].Value.Uint64()), int64(samples[2].Value.Uint64()), overheadBytes}
+	return memoryUse{int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64()), int64(samples[3].Value.Uint64()), overheadBytes}
 }
 
 // followLiveHeap sets the soft memory limit now and after every collection, so that a larger live heap never makes
 // the collector run continuously.
-func followLiveHeap(reservedBytes int64) {
+func followLiveHeap(struct{}) {
+	updateLimit()
+	runtime.AddCleanup(new([64]byte), followLiveHeap, struct{}{})
+}
+
+func updateLimit() {
 	use := readMemoryUse()
-	debug.SetMemoryLimit(max(reservedBytes, use.liveBytes*(100+headroomPercent)/100) + use.overheadBytes)
-	runtime.AddCleanup(new([64]byte), followLiveHeap, reservedBytes)
+	headroom := min(use.liveBytes/2, max(maxPlainHeadroom, use.scannableBytes/2))
+	debug.SetMemoryLimit(max(reservedBytes.Load(), use.liveBytes+headroom) + use.overheadBytes)
 }

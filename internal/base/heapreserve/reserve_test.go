@@ -21,5 +21,14 @@ func TestLimitCoversTheReserveAndFollowsTheLiveHeap(t *testing.T) {
 			t.Fatalf("limit is %d with %d live bytes", debug.SetMemoryLimit(-1), len(live))
 		}
 	}
-	runtime.KeepAlive(live)
+	plain := make([]byte, 6*maxPlainHeadroom)
+	for attemptCount := 0; debug.SetMemoryLimit(-1) < 7*maxPlainHeadroom+4*extraBytes; attemptCount++ {
+		if runtime.GC(); attemptCount == 10_000 {
+			t.Fatalf("limit is %d with %d more live bytes", debug.SetMemoryLimit(-1), len(plain))
+		}
+	}
+	if limit := debug.SetMemoryLimit(-1); limit > 8*maxPlainHeadroom+4*extraBytes {
+		t.Errorf("limit is %d, expected %d more than the live bytes without pointers", limit, maxPlainHeadroom)
+	}
+	runtime.KeepAlive([][]byte{live, plain})
 }

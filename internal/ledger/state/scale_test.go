@@ -20,6 +20,7 @@ var (
 	scaleAccountCount = flag.Int("accounts", 2_000_000, "accounts of BenchmarkScale")
 	scalePayerCount   = flag.Int("payers", 1_000_000, "accounts that pay in BenchmarkScale")
 	scalePaymentCount = flag.Int("payments", 100_000, "payments in a block of BenchmarkScale")
+	scaleIsAged       = flag.Bool("aged", false, "the payers of BenchmarkScale start with full order logs")
 	scaleBlockCount   = flag.Int("history", 12, "blocks before the measurements of BenchmarkScale")
 )
 
@@ -53,7 +54,55 @@ func newScaleChain(b *testing.B) *scaleChain {
 	c.state, err = NewState(c.genesis, allocation)
 	requireNoError(b, err)
 	c.state.SetStorage(&testStorage{fs: fs})
+	if *scaleIsAged {
+		c.fillLogs()
+	}
 	return c
+}
+
+// fillLogs gives each payer the log of 192 to 383 single payments. A reload then derives the digests and roots.
+func (c *scaleChain) fillLogs() {
+	var records recordList
+	var body []byte
+	for number := range uint32(*scalePayerCount) {
+		account := &c.state.accounts[number]
+		account.Sent.Count = ledger.RememberedCount + c.random.Uint64N(ledger.RememberedCount)
+		account.Sequences.End = account.Sent.Count
+		for index := range account.Sent.Count {
+			if index%ledger.RememberedCount == 0 {
+				body = orderHorizon{keyPrefix: binary.BigEndian.Uint64(account.Key[:])}.appendTo(body[:0])
+				records = wire.AppendSized(append(records[:0], make([]byte, orderIDSize)...), body)
+			}
+			row := orderRow{Output: ledger.Output{Recipient: c.random.Uint32N(uint32(*scaleAccountCount)), Amount: 1 + c.random.Uint64N(1000)}, sentIndex: index}
+			body = appendOrderBody(body[:0], false, []orderRow{row})
+			records = binary.BigEndian.AppendUint64(records, c.random.Uint64())
+			if records = wire.AppendSized(records[:len(records)-1], body); index+1 == account.Sent.Count || index+1 == ledger.RememberedCount {
+				c.state.orders.appendRecords(number, int(index/ledger.RememberedCount), records)
+			}
+		}
+		if number%(16*orderPageSize) == 0 {
+			c.state.FlushOrders()
+		}
+	}
+	file, err := vfs.CreateScratchFile(c.fs)
+	requireNoError(c.b, err)
+	size := c.writeSnapshot(file)
+	requireNoError(c.b, c.state.Close())
+	c.state = c.readSnapshot(file, size)
+	requireNoError(c.b, file.Close())
+}
+
+func (c *scaleChain) writeSnapshot(file vfs.File) (size int64) {
+	output := io.NewOffsetWriter(file, 0)
+	requireNoError(c.b, c.state.WriteSnapshot(output))
+	size, _ = output.Seek(0, io.SeekCurrent)
+	return size
+}
+
+func (c *scaleChain) readSnapshot(file vfs.File, size int64) *State {
+	loaded, err := ReadSnapshot(c.genesis, wire.NewStreamReader(io.NewSectionReader(file, 0, size), int(size)), &testStorage{fs: c.fs})
+	requireNoError(c.b, err)
+	return loaded
 }
 
 // commitBlock returns the times of the execution, of its part after the last chunk, of Commit, and of what follows the replies.
@@ -98,7 +147,7 @@ func measureTime(run func()) time.Duration {
 	return time.Since(start)
 }
 
-// BenchmarkScale measures blocks, memory, a snapshot and its loading. With -history 3840, a million payers have full order logs.
+// BenchmarkScale measures blocks, memory, a snapshot and its loading. With -aged -history 50 it shows the steady state.
 func BenchmarkScale(b *testing.B) {
 	c := newScaleChain(b)
 	for range *scaleBlockCount {
@@ -123,9 +172,7 @@ func BenchmarkScale(b *testing.B) {
 	var size int64
 	b.Run("WriteSnapshot", func(b *testing.B) {
 		for b.Loop() {
-			output := io.NewOffsetWriter(file, 0)
-			requireNoError(b, c.state.WriteSnapshot(output))
-			size, _ = output.Seek(0, io.SeekCurrent)
+			size = c.writeSnapshot(file)
 		}
 		b.ReportMetric(float64(size)/1e6, "snapshot-MB")
 	})
@@ -134,8 +181,8 @@ func BenchmarkScale(b *testing.B) {
 			b.Skip("WriteSnapshot has not run")
 		}
 		for b.Loop() {
-			loaded, err := ReadSnapshot(c.genesis, wire.NewStreamReader(io.NewSectionReader(file, 0, size), int(size)), &testStorage{fs: c.fs})
-			if requireNoError(b, err); loaded.GetSummary() != c.state.GetSummary() {
+			loaded := c.readSnapshot(file, size)
+			if loaded.GetSummary() != c.state.GetSummary() {
 				b.Fatal("the loaded state has other roots")
 			}
 			requireNoError(b, loaded.Close())

@@ -78,8 +78,8 @@ func ReadSnapshot(genesis *chain.Genesis, input *wire.Reader, storage Storage) (
 
 // Upper bounds of the memory of a decoded state that has a Storage.
 const (
-	maxLeafMemory  = 600  // of an account or a recent entry, without order records
-	maxOrderMemory = 1600 // of an account's order records, which also take at most twice their encoded size
+	maxLeafMemory  = 600 // of an account or a recent entry, without order records
+	maxOrderMemory = 700 // of an account's order records
 	// maxSystemExpansion is the memory for each encoded byte of the office log and the system state.
 	maxSystemExpansion = 48
 )
@@ -126,12 +126,12 @@ func (s *State) readFrom(reader *wire.Reader, genesis *chain.Genesis, maxMemoryB
 	if reserveMemory(int64(accountCount+len(s.recent)) * maxLeafMemory); reader.Err() != nil {
 		return
 	}
-	s.accounts = make([]ledger.Account, accountCount)
+	s.accounts = growAccounts(nil, accountCount)
 	for index := range s.accounts {
 		s.accounts[index].ReadFrom(reader, format)
 		s.sentCount += s.accounts[index].Sent.Count
 	}
-	reserveMemory(min(int64(accountCount)*maxOrderMemory, 2*int64(reader.Len())))
+	reserveMemory(int64(accountCount) * maxOrderMemory)
 	if format >= chain.Format3 {
 		s.orders.hasEntries = format >= chain.Format5
 		s.orders.readFrom(reader, len(s.accounts))

@@ -98,11 +98,12 @@ func (s *State) Commit(execution *Execution) {
 	s.FlushOrders()
 	s.protectSnapshot(&changes.orders)
 	s.orders.commit(&changes.orders)
+	accounts := growAccounts(s.accounts, int(changes.summary.AccountCount))
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.summary = changes.summary
-	s.accounts = append(s.accounts, make([]ledger.Account, int(s.summary.AccountCount)-len(s.accounts))...)
+	s.accounts = accounts
 	for index, number := range changes.numbers {
 		if index+prefetch.Distance < len(changes.numbers) {
 			prefetch.RequestValue(&s.accounts[changes.numbers[index+prefetch.Distance]])
@@ -123,6 +124,14 @@ func (s *State) Commit(execution *Execution) {
 	if len(changes.numbers)/listPageSize >= len(changes.accounts.pages)/8 {
 		s.spareChanges = changes
 	}
+}
+
+// growAccounts returns accounts, extended to count. It leaves less spare capacity than append, which would add 46 B an account.
+func growAccounts(accounts []ledger.Account, count int) []ledger.Account {
+	if count > cap(accounts) {
+		accounts = append(make([]ledger.Account, 0, count+count/32), accounts...)
+	}
+	return accounts[:count]
 }
 
 // GetSummary returns the height, roots and totals.
