@@ -14,7 +14,7 @@ import (
 // transactions with one half-aggregated signature, and needs no state to be read. docs/protocol/ledger.md has its layout.
 const (
 	// sectionTag starts a section. No transaction starts with it. Its columns hold the single payments of tagSingle,
-	// whose unsigned bytes are that byte and one varint for each column after columnSize.
+	// whose unsigned bytes are that byte and one varint for each column from columnAccount to columnAmount.
 	sectionTag = 0xa0
 	// orderSectionTag starts a section whose columns hold those of tagOrderSingle. Their OrderTag is stored verbatim.
 	orderSectionTag = 0xa1
@@ -33,6 +33,9 @@ const (
 	columnSequence
 	columnRecipient
 	columnAmount
+	// columnReference precedes columnRecipient, and only currentSectionTag has it. A value n above 0 stands for the nth
+	// value of that column, which then has none for this payment. Shops and agents receive much of a block.
+	columnReference
 	columnCount
 )
 
@@ -59,7 +62,7 @@ func getColumnarForm(firstByte byte) (columnarTag byte, verbatimSize int) {
 func splitColumns(unsigned []byte, previousAccount uint64) (values [columnCount]uint64) {
 	reader := wire.NewReader(unsigned)
 	isColumnar := reader.Uint8() == tagSingleOrder
-	for column := columnAccount; isColumnar && column < columnCount; column++ {
+	for column := columnAccount; isColumnar && column <= columnAmount; column++ {
 		values[column] = reader.Uvarint()
 		isColumnar = values[column] < 1<<codec.GolombBits
 	}
@@ -89,21 +92,7 @@ func AppendSection(buffer []byte, transactions []Transaction) []byte {
 		}
 	}
 	buffer = binary.AppendUvarint(append(buffer, currentSectionTag), uint64(len(transactions)))
-	var orders [columnCount]uint8
-	for column := range orders {
-		orders[column] = codec.FindGolombOrder(columns[column])
-	}
-	var writer codec.BitWriter
-	columnarCount := 0
-	for _, size := range columns[columnSize] {
-		if writer.WriteValue(size, orders[columnSize]); size == 0 {
-			for column := columnAccount; column < columnCount; column++ {
-				writer.WriteValue(columns[column][columnarCount], orders[column])
-			}
-			columnarCount++
-		}
-	}
-	buffer = wire.AppendSized(wire.AppendSized(append(buffer, orders[:]...), writer.Finish()), verbatim)
+	buffer = wire.AppendSized(appendColumns(buffer, columns), verbatim)
 	for _, transaction := range transactions {
 		_, signature := transaction.SplitSignatures()
 		buffer = append(buffer, signature[:commitmentSize]...)
@@ -111,14 +100,79 @@ func AppendSection(buffer []byte, transactions []Transaction) []byte {
 	return append(buffer, make([]byte, len(Section{}.Response))...)
 }
 
+// findReferences returns columnReference and columnRecipient for recipients, with a reference for each repeat.
+func findReferences(recipients []uint64) (references, distinct []uint64) {
+	positions, references := make(map[uint64]uint64, len(recipients)), make([]uint64, len(recipients))
+	for index, recipient := range recipients {
+		if references[index] = positions[recipient]; references[index] == 0 {
+			distinct = append(distinct, recipient)
+			positions[recipient] = uint64(len(distinct))
+		}
+	}
+	return references, distinct
+}
+
+// appendColumns appends the codes and the values of columns, whose columnReference is all zeros. It uses references if
+// they save bits.
+func appendColumns(buffer []byte, columns [columnCount][]uint64) []byte {
+	var codes [columnCount]codec.Code
+	var sizes [columnCount]int
+	for column := range codes {
+		codes[column], sizes[column] = codec.FindCode(columns[column])
+	}
+	references, distinct := findReferences(columns[columnRecipient])
+	referenceCode, referenceSize := codec.FindCode(references)
+	if distinctCode, distinctSize := codec.FindCode(distinct); referenceSize+distinctSize < sizes[columnRecipient] {
+		columns[columnReference], codes[columnReference] = references, referenceCode
+		columns[columnRecipient], codes[columnRecipient] = distinct, distinctCode
+	}
+	var writer codec.BitWriter
+	writeNext := func(column int) uint64 {
+		value := columns[column][0]
+		writer.WriteValue(value, codes[column])
+		columns[column] = columns[column][1:]
+		return value
+	}
+	for len(columns[columnSize]) > 0 {
+		if writeNext(columnSize) > 0 {
+			continue
+		}
+		writeNext(columnAccount)
+		writeNext(columnSequence)
+		if writeNext(columnReference) == 0 {
+			writeNext(columnRecipient)
+		}
+		writeNext(columnAmount)
+	}
+	for _, code := range codes {
+		buffer = append(buffer, byte(code))
+	}
+	return wire.AppendSized(buffer, writer.Finish())
+}
+
 // BodyParser reuses the memory of sections' transactions from one body to the next. The zero value is ready to use.
-type BodyParser struct{ expanded []byte }
+type BodyParser struct {
+	expanded []byte
+	// recipients holds the values of the current section's columnRecipient.
+	recipients []uint64
+}
+
+// readCodes reads the code of each column. A section of an earlier format has no bits for columnReference.
+func readCodes(reader *wire.Reader, firstByte byte) (codes [columnCount]codec.Code) {
+	codes[columnReference], _ = codec.FindCode(nil)
+	for column := range codes {
+		if column != columnReference || firstByte == currentSectionTag {
+			codes[column] = codec.Code(reader.Uint8())
+		}
+	}
+	return codes
+}
 
 // visitSection reads the section at the start of data and returns its size.
 func (p *BodyParser) visitSection(data []byte, contents *UnsignedTransaction, visit func(Transaction, *UnsignedTransaction)) (section Section, size int, err error) {
 	reader := wire.NewReader(data[1:])
 	section.Count = int(reader.Bounded(curve.MaxAggregateSize))
-	orders, values, verbatim := reader.Bytes(columnCount), codec.NewBitReader(reader.Sized(len(data))), reader.Sized(len(data))
+	codes, values, verbatim := readCodes(reader, data[0]), codec.NewBitReader(reader.Sized(len(data))), reader.Sized(len(data))
 	commitments := reader.Bytes(section.Count * commitmentSize)
 	if reader.Fill(section.Response[:]); reader.Err() != nil {
 		return section, 0, reader.Err()
@@ -129,16 +183,23 @@ func (p *BodyParser) visitSection(data []byte, contents *UnsignedTransaction, vi
 		expanded = make([]byte, 0, size)
 	}
 	var account uint64
+	p.recipients = p.recipients[:0]
 	columnarTag, tagSize := getColumnarForm(data[0])
 	for index := range section.Count {
-		start, verbatimSize := len(expanded), values.ReadValue(orders[columnSize])
+		start, verbatimSize := len(expanded), values.ReadValue(codes[columnSize])
 		if verbatimSize == 0 {
 			verbatimSize = uint64(tagSize)
-			account += values.ReadValue(orders[columnAccount])
+			account += values.ReadValue(codes[columnAccount])
 			expanded = binary.AppendUvarint(append(expanded, columnarTag), account)
-			for _, order := range orders[columnSequence:] {
-				expanded = binary.AppendUvarint(expanded, values.ReadValue(order))
+			expanded = binary.AppendUvarint(expanded, values.ReadValue(codes[columnSequence]))
+			reference := values.ReadValue(codes[columnReference])
+			if reference == 0 {
+				p.recipients = append(p.recipients, values.ReadValue(codes[columnRecipient]))
+				reference = uint64(len(p.recipients))
+			} else if reference > uint64(len(p.recipients)) {
+				return section, 0, fmt.Errorf("transaction %d refers to recipient %d of %d", index, reference, len(p.recipients))
 			}
+			expanded = binary.AppendUvarint(binary.AppendUvarint(expanded, p.recipients[reference-1]), values.ReadValue(codes[columnAmount]))
 		}
 		if verbatimSize > uint64(len(verbatim)) {
 			return section, 0, fmt.Errorf("transaction %d has %d bytes, but only %d remain", index, verbatimSize, len(verbatim))

@@ -14,23 +14,31 @@ const GolombBits = 48
 // maxStepBits is the number of bits that one machine word holds at any bit offset.
 const maxStepBits = 56
 
-// FindGolombOrder returns the order that encodes values in the fewest bits.
-func FindGolombOrder(values []uint64) (best uint8) {
-	var union uint64
+// Code is the order of an exponential Golomb code, or fixedWidth plus the number of bits of each value.
+type Code uint8
+
+const fixedWidth Code = 0x80
+
+// FindCode returns the Code that encodes values, each below 2^GolombBits, in about the fewest bits, and that number.
+func FindCode(values []uint64) (best Code, bestSize int) {
+	var counts [GolombBits + 1]int // by bit length
+	width := 0
 	for _, value := range values {
-		union |= value
+		length := bits.Len64(value)
+		counts[length], width = counts[length]+1, max(width, length)
 	}
-	bestSize := -1
-	for order := range uint8(bits.Len64(union) + 1) {
-		size := 0
-		for _, value := range values {
-			size += 2*bits.Len64(value>>order+1) - 1 + int(order)
+	best, bestSize = fixedWidth+Code(width), width*len(values)
+	for order := range width {
+		size := (order + 1) * len(values)
+		for highBits, count := range counts[order+1 : width+1] {
+			// One value in 2^highBits has only ones above order, so its quotient has one more bit.
+			size += 2*highBits*count + 2*count>>highBits
 		}
-		if bestSize < 0 || size < bestSize {
-			best, bestSize = order, size
+		if size < bestSize {
+			best, bestSize = Code(order), size
 		}
 	}
-	return best
+	return best, bestSize
 }
 
 // BitWriter encodes values. The zero value is empty.
@@ -53,7 +61,12 @@ func (w *BitWriter) WriteBits(value uint64, count uint8) {
 }
 
 // WriteValue appends value, which must be below 2^GolombBits.
-func (w *BitWriter) WriteValue(value uint64, order uint8) {
+func (w *BitWriter) WriteValue(value uint64, code Code) {
+	order := uint8(code &^ fixedWidth)
+	if code >= fixedWidth {
+		w.WriteBits(value, order)
+		return
+	}
 	quotient := value>>order + 1
 	length := uint8(bits.Len64(quotient) - 1)
 	w.WriteBits(1<<length, length+1)
@@ -189,7 +202,11 @@ func (r *BitReader) IsValid() bool { return !r.hasFailed && r.CountReadBytes() <
 func (r *BitReader) CountReadBytes() int { return int((r.position + 7) / 8) }
 
 // ReadValue returns the next value, which is below 2^(GolombBits+1).
-func (r *BitReader) ReadValue(order uint8) uint64 {
+func (r *BitReader) ReadValue(code Code) uint64 {
+	order := uint8(code &^ fixedWidth)
+	if code >= fixedWidth && order <= GolombBits {
+		return r.readBits(uint(order))
+	}
 	length := uint(bits.TrailingZeros64(r.peekBits()))
 	if r.hasFailed = r.hasFailed || length+uint(order) > GolombBits; r.hasFailed {
 		return 0
