@@ -9,7 +9,7 @@ import (
 )
 
 // rowsPerPacket is the number of rows of the largest usual size that fit a packet.
-const rowsPerPacket = 80
+const rowsPerPacket = 40
 
 // GetHealth returns the state of the connection and the queue.
 func (c *Client) GetHealth() Health {

@@ -108,12 +108,14 @@ type Order struct {
 	// payment on every phone and copy of the wallet.
 	Key string
 	// Outputs holds one recipient or a list. Each has its own outcome. They execute in order, unless
-	// a list takes several packets and an earlier one is lost.
+	// a list takes several packets and an earlier one is lost. Such a list is sent in order of recipient instead if it is
+	// a payout's, or if the known balance covers every open payment.
 	Outputs []Output
 	// PayoutID is DerivePayoutID of an approved payout, whose recipients the ledger pays at most once.
 	// It is empty for an ordinary payment.
 	PayoutID []byte
 	// IsKeyNew says that Key was drawn at random for this order, so that no other wallet can have used it.
+	// Client.NewKey draws one.
 	IsKeyNew bool
 	// IsList makes an order of one output a list, as several outputs do. Its key then pays each recipient once.
 	IsList bool
