@@ -43,8 +43,8 @@ type core struct {
 // inputs is what other goroutines tell the Mixer.
 type inputs struct {
 	state *ChainState
-	// previousProof is that of the block before state's, or has height 0.
-	previousProof chain.BlockProof
+	// recentProofs are those of the blocks before state's, oldest first. It is replaced, never modified.
+	recentProofs []*chain.BlockProof
 	// executed is the header of the latest valid proposal, and answerExecuted uses the state after it.
 	executed       chain.Header
 	answerExecuted AnswerFunc

@@ -15,6 +15,7 @@
 package mix
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/gridtimer"
@@ -136,7 +137,8 @@ func (m *Mixer) SetChainState(state *ChainState) {
 	limits := computeQuotas(state.Directory, m.config.UplinkBitsPerSecond)
 	m.updateInputs(func(latest *inputs) {
 		if latest.state != nil && latest.state.Proof.Header.Height < state.Proof.Header.Height {
-			latest.previousProof = latest.state.Proof
+			recent := latest.recentProofs[max(len(latest.recentProofs)+1-message.RecentHeaderCount, 0):]
+			latest.recentProofs = append(slices.Clip(recent), new(latest.state.Proof))
 		}
 		latest.state, m.quotas = state, limits
 	})

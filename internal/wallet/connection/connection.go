@@ -311,7 +311,7 @@ func (c *Connection) handleFrame(now time.Time, source *session, frame []byte) e
 	}
 	if downlink.Proof != nil {
 		if err = c.handleProof(now, source, *downlink.Proof); downlink.Reply == nil {
-			c.announcedHeight = max(c.announcedHeight, source.height)
+			c.announcedHeight = max(c.announcedHeight, min(source.height, downlink.Proof.Header.Height))
 		}
 	}
 	if downlink.Reply != nil {
