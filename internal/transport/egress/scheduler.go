@@ -7,6 +7,7 @@
 package egress
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,8 @@ import (
 const (
 	maxDirectQueueBytes = 16 << 20 // per class
 	maxDirectQueueDelay = 4 * time.Second
+	// maxIdleQueueCapacity bounds the storage, in datagrams, that an empty queue keeps.
+	maxIdleQueueCapacity = 1024
 
 	// A batch is sent when it reaches either limit.
 	maxBatchDatagrams = 64
@@ -71,8 +74,31 @@ type directDatagram struct {
 }
 
 type directQueue struct {
-	datagrams []directDatagram
-	byteCount int
+	// The queue is datagrams[head:]. Its storage is reused.
+	datagrams       []directDatagram
+	head, byteCount int
+}
+
+func (q *directQueue) push(datagram directDatagram) {
+	if len(q.datagrams) == cap(q.datagrams) && q.head > len(q.datagrams)/2 {
+		q.datagrams, q.head = slices.Delete(q.datagrams, 0, q.head), 0
+	}
+	q.datagrams = append(q.datagrams, datagram)
+	q.byteCount += datagram.WireSize()
+}
+
+func (q *directQueue) pop() (next directDatagram, found bool) {
+	if q.head == len(q.datagrams) {
+		return next, false
+	}
+	next, q.datagrams[q.head] = q.datagrams[q.head], directDatagram{}
+	q.byteCount -= next.WireSize()
+	if q.head++; q.head == len(q.datagrams) {
+		if q.datagrams, q.head = q.datagrams[:0], 0; cap(q.datagrams) > maxIdleQueueCapacity {
+			q.datagrams = nil
+		}
+	}
+	return next, true
 }
 
 // Scheduler paces a node's datagrams by strict priority. Its methods are safe
@@ -142,9 +168,7 @@ func (s *Scheduler) SendDatagram(class Class, datagram udp.Datagram) {
 	case class >= ClassCount || s.queues[class].byteCount+datagram.WireSize() > maxDirectQueueBytes:
 		s.refusedCount++
 	default:
-		queue := &s.queues[class]
-		queue.datagrams = append(queue.datagrams, directDatagram{datagram, now.Add(maxDirectQueueDelay)})
-		queue.byteCount += datagram.WireSize()
+		s.queues[class].push(directDatagram{datagram, now.Add(maxDirectQueueDelay)})
 	}
 	s.mutex.Unlock()
 	s.timer.Schedule(now, now)
@@ -162,8 +186,8 @@ func (s *Scheduler) GetQueuedBytes(class Class) int {
 func (s *Scheduler) GetQueueDelay(class Class) time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if queued := s.queues[class].datagrams; len(queued) > 0 {
-		return maxDirectQueueDelay - time.Until(queued[0].expiry)
+	if queue := &s.queues[class]; queue.head < len(queue.datagrams) {
+		return maxDirectQueueDelay - time.Until(queue.datagrams[queue.head].expiry)
 	}
 	return 0
 }
@@ -262,14 +286,7 @@ func (s *Scheduler) popDirect(class Class) (next directDatagram, found bool) {
 	if class == ClassSync {
 		return s.syncQueue.Pop()
 	}
-	queue := &s.queues[class]
-	if len(queue.datagrams) == 0 {
-		return next, false
-	}
-	next, queue.datagrams[0] = queue.datagrams[0], directDatagram{}
-	queue.datagrams = queue.datagrams[1:]
-	queue.byteCount -= next.WireSize()
-	return next, true
+	return s.queues[class].pop()
 }
 
 func (s *Scheduler) flushBatch() {

@@ -84,7 +84,7 @@ type channel struct {
 	earlyCounters []uint16
 
 	counters, frameIDs replaywindow.Short
-	assemblies         shardAssemblies
+	assemblies         *shardAssemblies // nil until the first shard
 	lastHeard          time.Time
 }
 
@@ -239,6 +239,9 @@ func (c *channel) transmit(now time.Time, frame *outgoingFrame, send func([]byte
 func (c *channel) acceptFrame(received packet) (frame []byte, shouldAcknowledge bool) {
 	distance := received.distance
 	if frame = received.payload; received.kind == typeShard {
+		if c.assemblies == nil {
+			c.assemblies = new(shardAssemblies)
+		}
 		if frame, shouldAcknowledge = c.assemblies.add(received); frame == nil {
 			return nil, shouldAcknowledge
 		}

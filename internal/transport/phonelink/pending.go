@@ -1,7 +1,6 @@
 package phonelink
 
 import (
-	"container/heap"
 	"math/rand/v2"
 	"time"
 
@@ -70,7 +69,10 @@ func (t *pendingTable) removeExpired(now time.Time) {
 			delete(t.responseLimiters, deviceKey)
 		}
 		t.remove(t.queue[0])
-		t.queue[0], t.queue = nil, t.queue[1:]
+		if t.queue[0], t.queue = nil, t.queue[1:]; len(t.queue) == 0 {
+			// A map would keep the size of the last burst. Every limiter is full, since a response is reused only briefly.
+			*t = newPendingTable()
+		}
 	}
 }
 
@@ -120,7 +122,6 @@ func (s *Server) confirmHandshake(now time.Time, handshake *pendingHandshake, fi
 	if session == nil {
 		session = &Session{server: s, deviceKey: handshake.deviceKey, order: rand.Uint64()}
 		s.byDevice[session.deviceKey] = session
-		heap.Push(&s.deadlines, session)
 	}
 	session.dropActive()
 	link.rtt, link.isIsolated = newProvisionalRTT(now.Sub(handshake.respondedAt)), s.isIsolated

@@ -2,7 +2,6 @@ package phonelink
 
 import (
 	"cmp"
-	"container/heap"
 	"crypto/rand"
 	"errors"
 	"maps"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/flynn/noise"
 
+	"github.com/bilvana/mixledger/internal/base/deadlineheap"
 	"github.com/bilvana/mixledger/internal/crypto/token"
 	"github.com/bilvana/mixledger/internal/transport/fairqueue"
 	"github.com/bilvana/mixledger/internal/transport/udp"
@@ -87,22 +87,24 @@ type Statistics struct {
 
 // Server is the entry's side of the phone link. It is safe for concurrent use.
 type Server struct {
-	config   Config
-	keyPair  noise.DHKey
-	verifier *token.Verifier
-	secret   [32]byte // keys cookies
+	config    Config
+	keyPair   noise.DHKey
+	verifier  *token.Verifier
+	secret    [32]byte // keys cookies
+	startedAt time.Time
 	// Requests run on their own goroutine, so a burst of them does not delay the socket's reader.
 	requestSignal chan struct{}
 	closed        chan struct{}
 	closeOnce     sync.Once
 	worker        sync.WaitGroup
 
-	mutex               sync.Mutex
-	byDevice            map[[32]byte]*Session
-	byIndex             map[uint32]*Session
-	pending             pendingTable
-	isIsolated          bool
-	deadlines           sessionHeap
+	mutex      sync.Mutex
+	byDevice   map[[32]byte]*Session
+	byIndex    map[uint32]*Session
+	pending    pendingTable
+	isIsolated bool
+	// deadlines also holds earlier deadlines of a session, which differ from its current one.
+	deadlines           deadlineheap.Heap[time.Duration, *Session]
 	timer               *time.Timer
 	timerDeadline       time.Time
 	requests            fairqueue.Queue[request]
@@ -126,6 +128,7 @@ func NewServer(config Config) *Server {
 	}
 	server := &Server{
 		config:        config,
+		startedAt:     time.Now(),
 		keyPair:       newKeyPair(config.PrivateKey),
 		verifier:      token.NewVerifier(config.ListTokenAuthorities),
 		requestSignal: make(chan struct{}, 1),
@@ -156,6 +159,7 @@ func (s *Server) Close() {
 	for _, session := range s.byDevice {
 		s.removeSession(session)
 	}
+	s.deadlines = deadlineheap.Heap[time.Duration, *Session]{}
 	s.timer.Stop()
 }
 
@@ -255,14 +259,19 @@ func (s *Server) countDrop(reason string) {
 }
 
 // advanceSession sends what is due, then reschedules or removes session. The caller holds s.mutex.
+//
+// A deadline that moves later, as the idle timeout does with each datagram, stays where it is until it is reached.
 func (s *Server) advanceSession(now time.Time, session *Session) {
-	session.deadline = session.advance(now)
-	if session.deadline.IsZero() {
+	deadline := session.advance(now)
+	if deadline.IsZero() {
 		s.removeSession(session)
 		return
 	}
-	heap.Fix(&s.deadlines, session.heapIndex)
-	s.armTimer(now, session.deadline)
+	if offset := deadline.Sub(s.startedAt); session.deadline == 0 || offset < session.deadline {
+		session.deadline = offset
+		s.deadlines.Push(offset, session)
+		s.armTimer(now, deadline)
+	}
 }
 
 func (s *Server) armTimer(now, deadline time.Time) {
@@ -276,43 +285,21 @@ func (s *Server) handleTimer() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := time.Now()
-	for len(s.deadlines) > 0 && !s.deadlines[0].deadline.After(now) {
-		s.advanceSession(now, s.deadlines[0])
+	for s.deadlines.Len() > 0 && s.deadlines.PeekKey() <= now.Sub(s.startedAt) {
+		if deadline, session := s.deadlines.Pop(); deadline == session.deadline {
+			session.deadline = 0
+			s.advanceSession(now, session)
+		}
 	}
+	s.pending.removeExpired(now)
 	s.timerDeadline = time.Time{}
-	if len(s.deadlines) > 0 {
-		s.armTimer(now, s.deadlines[0].deadline.Add(timerGranularity/2))
+	if s.deadlines.Len() > 0 {
+		s.armTimer(now, s.startedAt.Add(s.deadlines.PeekKey()+timerGranularity/2))
 	}
 }
 
 func (s *Server) removeSession(session *Session) {
 	session.dropActive()
 	delete(s.byDevice, session.deviceKey)
-	heap.Remove(&s.deadlines, session.heapIndex)
-}
-
-// sessionHeap orders sessions by deadline. It implements heap.Interface.
-type sessionHeap []*Session
-
-func (h *sessionHeap) Len() int           { return len(*h) }
-func (h *sessionHeap) Less(i, j int) bool { return (*h)[i].deadline.Before((*h)[j].deadline) }
-
-func (h *sessionHeap) Swap(i, j int) {
-	sessions := *h
-	sessions[i], sessions[j] = sessions[j], sessions[i]
-	sessions[i].heapIndex, sessions[j].heapIndex = i, j
-}
-
-func (h *sessionHeap) Push(value any) {
-	if session, ok := value.(*Session); ok {
-		session.heapIndex = len(*h)
-		*h = append(*h, session)
-	}
-}
-
-func (h *sessionHeap) Pop() any {
-	last := len(*h) - 1
-	session := (*h)[last]
-	*h = slices.Delete(*h, last, last+1)
-	return session
+	session.deadline = 0
 }

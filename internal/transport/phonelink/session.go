@@ -28,8 +28,7 @@ type Session struct {
 	tokenExpiry              time.Time // local time
 	authority                [32]byte  // of the token
 	frameLimiter, ackLimiter ratelimit.Limiter
-	deadline                 time.Time
-	heapIndex                int
+	deadline                 time.Duration // since server.startedAt, or 0 if none is scheduled
 }
 
 // RTT returns the mean round-trip time of a frame, or 0 if the session has ended.
