@@ -1,68 +1,119 @@
 package udp
 
 import (
+	"errors"
 	"fmt"
-	"net"
-	"net/netip"
+	"os"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
 )
 
-// blockingSocket is a socket that the runtime's network poller watches.
+// Waking for a datagram costs several times as much as reading it. So a socket that gets at least minPolledCount
+// datagrams in a tick is read once per tick, which delays them by at most that. Beyond maxPolledCount, its buffer could
+// overflow meanwhile, and the reads are large anyway. See journal/entry-core.md.
+const minPolledCount, maxPolledCount = 4, 96
+
+// blockingSocket is a PolledSocket with a goroutine that reads it.
 type blockingSocket struct {
-	sender
-	socket *net.UDPConn
-	raw    syscall.RawConn
+	*PolledSocket
+	// The runtime's poller would wake a thread for each arrival. So it watches only readiness, an epoll instance that
+	// reports the socket once after each call of waitForArrival.
+	readiness    *os.File
+	rawReadiness syscall.RawConn
+	timer        *gridtimer.Timer
+
+	// Used only by the timer's goroutine.
+	receive  func([]Datagram)
+	receiver Receiver
 }
 
 // Listen opens a socket on address and calls receive, on one goroutine, with
 // the datagrams that arrive. Data is valid only during the call.
 func Listen(address string, receive func(batch []Datagram)) (Conn, error) {
-	socket, err := openNetSocket(address)
+	polled, err := OpenPolled(address)
 	if err != nil {
 		return nil, err
 	}
-	conn := &blockingSocket{socket: socket}
-	if conn.raw, err = socket.SyscallConn(); err == nil {
-		err = conn.raw.Control(func(descriptor uintptr) {
-			conn.configure(int(descriptor))
-			forceBufferSizes(int(descriptor))
-		})
+	forceBufferSizes(polled.descriptor)
+	conn := &blockingSocket{PolledSocket: polled, timer: gridtimer.New(), receive: receive}
+	if conn.readiness, err = openReadiness(polled.descriptor); err != nil {
+		return nil, errors.Join(fmt.Errorf("watch UDP socket %s: %w", address, err), polled.Close())
 	}
-	if err != nil {
-		_ = socket.Close()
-		return nil, fmt.Errorf("configure UDP socket %s: %w", address, err)
-	}
-	go conn.receiveUntilClosed(receive)
+	conn.rawReadiness, _ = conn.readiness.SyscallConn() // fails only for a nil file
+	conn.timer.Start(conn.readUntilBusy)
+	now := time.Now()
+	conn.timer.Schedule(now, now)
 	return conn, nil
 }
 
-func (s *blockingSocket) receiveUntilClosed(receive func([]Datagram)) {
-	var receiver Receiver
-	var batch []Datagram
-	readBatch := func(descriptor uintptr) bool {
-		var hasMore bool
-		batch, hasMore = receiver.receiveBatch(int(descriptor))
-		return len(batch) > 0 || hasMore
+func openReadiness(socketDescriptor int) (*os.File, error) {
+	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, err
 	}
-	for s.raw.Read(readBatch) == nil {
-		if len(batch) > 0 {
-			receive(batch)
+	event := unix.EpollEvent{Events: unix.EPOLLONESHOT}
+	err = errors.Join(unix.SetNonblock(descriptor, true), unix.EpollCtl(descriptor, unix.EPOLL_CTL_ADD, socketDescriptor, &event))
+	if err != nil {
+		return nil, errors.Join(err, unix.Close(descriptor))
+	}
+	return os.NewFile(uintptr(descriptor), "epoll"), nil
+}
+
+// readUntilBusy reads datagrams as they arrive. It returns the next tick once that is cheaper, or the zero time after Close.
+func (s *blockingSocket) readUntilBusy(now time.Time) time.Time {
+	for tickEnd, count := gridtimer.RoundUp(now), 0; ; {
+		for hasMore := true; hasMore; {
+			var batch []Datagram
+			if batch, hasMore = s.Receive(&s.receiver); len(batch) > 0 {
+				s.receive(batch)
+			}
+			count += len(batch)
+		}
+		if count >= minPolledCount && count <= maxPolledCount {
+			return now
+		}
+		if !s.waitForArrival() {
+			return time.Time{}
+		}
+		if now = time.Now(); now.After(tickEnd) {
+			tickEnd, count = gridtimer.RoundUp(now), 0
 		}
 	}
 }
 
-func (s *blockingSocket) Send(batch []Datagram) {
-	if s.raw.Control(func(descriptor uintptr) { s.sendBatch(int(descriptor), batch) }) != nil {
-		s.dropCount.Add(uint64(len(batch)))
-	}
+// waitForArrival returns true once a datagram waits, or false after Close.
+func (s *blockingSocket) waitForArrival() bool {
+	var event unix.EpollEvent
+	isArmed := false
+	return s.rawReadiness.Read(func(descriptor uintptr) bool {
+		if !isArmed {
+			event.Events, isArmed = unix.EPOLLIN|unix.EPOLLONESHOT, true
+			s.useDescriptor(func(socket int) {
+				_, _, _ = unix.RawSyscall6(unix.SYS_EPOLL_CTL, descriptor, unix.EPOLL_CTL_MOD, uintptr(socket), uintptr(unsafe.Pointer(&event)), 0, 0)
+			})
+		}
+		count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, descriptor, uintptr(unsafe.Pointer(&event)), 1, 0, 0, 0)
+		return errno == unix.EINTR || errno == 0 && count > 0
+	}) == nil
 }
 
-func (s *blockingSocket) Close() error { return s.socket.Close() }
+// useDescriptor calls use with the socket's descriptor, or with -1 after Close.
+func (s *blockingSocket) useDescriptor(use func(descriptor int)) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	use(s.descriptor)
+}
 
-func (s *blockingSocket) LocalAddress() netip.AddrPort { return getLocalAddress(s.socket) }
+func (s *blockingSocket) Close() error {
+	s.timer.Stop()
+	_ = s.readiness.Close() // It fails only if it is closed, as the socket then reports.
+	return s.PolledSocket.Close()
+}
 
 // forceBufferSizes exceeds the system's limits if the process may. GetBufferSize shows the result.
 func forceBufferSizes(descriptor int) {
@@ -72,9 +123,9 @@ func forceBufferSizes(descriptor int) {
 
 // readMemoryInfo returns SO_MEMINFO, or zeros if the socket is closed or the kernel lacks the option.
 func (s *blockingSocket) readMemoryInfo() (info [unix.SK_MEMINFO_VARS]uint32) {
-	_ = s.raw.Control(func(descriptor uintptr) {
+	s.useDescriptor(func(descriptor int) {
 		size := uint32(unsafe.Sizeof(info))
-		_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, descriptor, unix.SOL_SOCKET, unix.SO_MEMINFO,
+		_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(descriptor), unix.SOL_SOCKET, unix.SO_MEMINFO,
 			uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
 	})
 	return info
