@@ -243,7 +243,7 @@ func (n *testNetwork) buildEnvelope(slot uint32, middle, exit chain.ValidatorID)
 
 func (p *testPhone) sendEnvelope(kind message.UplinkKind, envelope *onion.Envelope, body []byte) *onion.ReplyKeys {
 	p.network.getMixer(p.entry).HandleFrame(p, message.Uplink{
-		Kind: kind, Tag: 1, Slot: envelope.Route.Slot, Cohort: envelope.Route.Cohort,
+		Kind: kind, Height: uint8(p.network.buildChainState(p.entry).Proof.Header.Height), Tag: 1, Slot: envelope.Route.Slot, Cohort: envelope.Route.Cohort,
 		Instruction: envelope.Route.GetEntryInstruction(), Packet: envelope.Seal(body),
 	}.Encode())
 	return new(envelope.GetReplyKeys())

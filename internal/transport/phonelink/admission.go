@@ -8,12 +8,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/flynn/noise"
+
 	"github.com/bilvana/mixledger/internal/crypto/token"
 )
 
 const authorityRefreshInterval = 100 * time.Millisecond
 
-func (s *Server) answerRequest(received request) (dropReason string) {
+// answerRequest does the X25519 operations of a handshake through exchange.
+func (s *Server) answerRequest(received request, exchange noise.DHFunc) (dropReason string) {
 	switch received.data[0] {
 	case typeLookupRequest:
 		return s.answerLookup(received)
@@ -24,7 +27,7 @@ func (s *Server) answerRequest(received request) (dropReason string) {
 	id := initiationID{[keySize]byte(received.data[handshakeHeaderSize:]), received.from}
 	response := s.findResponse(id)
 	if response == nil {
-		response, dropReason = s.answerInitiation(id, received)
+		response, dropReason = s.answerInitiation(id, received, exchange)
 	}
 	if response == nil {
 		return dropReason
@@ -38,13 +41,13 @@ func (s *Server) answerRequest(received request) (dropReason string) {
 }
 
 // answerInitiation returns the Noise message that answers initiation, if any, and the reason if it admitted no phone.
-func (s *Server) answerInitiation(id initiationID, initiation request) (response []byte, dropReason string) {
+func (s *Server) answerInitiation(id initiationID, initiation request, exchange noise.DHFunc) (response []byte, dropReason string) {
 	// This drop is silent, which spares both sides the public-key work.
 	handshakeFrame := s.config.BuildHandshakeFrame()
 	if handshakeFrame == nil {
 		return nil, "not_ready"
 	}
-	state, err := newNoiseState(s.config.NetworkID, s.keyPair, nil)
+	state, err := newNoiseState(exchange, s.config.NetworkID, s.keyPair, nil)
 	if err != nil {
 		return nil, "handshake_error"
 	}
@@ -92,13 +95,14 @@ func (s *Server) answerInitiation(id initiationID, initiation request) (response
 }
 
 // reserveIndex returns a session index and the response's status. Only this goroutine
-// introduces indexes, so the result stays unused.
+// introduces indexes, so the result stays unused if no other request of its batch has it.
 func (s *Server) reserveIndex(deviceKey [32]byte) (index uint32, status byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for index = rand.Uint32N(indexLimit); s.byIndex[index] != nil || s.pending.byIndex[index] != nil; {
+	for index = rand.Uint32N(indexLimit); s.byIndex[index] != nil || s.pending.byIndex[index] != nil || slices.Contains(s.reservedIndexes, index); {
 		index = rand.Uint32N(indexLimit)
 	}
+	s.reservedIndexes = append(s.reservedIndexes, index)
 	switch {
 	case !s.hasCapacity(deviceKey):
 		return index, statusNotReady

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"testing"
 	"time"
-
-	"github.com/bilvana/mixledger/internal/transport/udp"
 )
 
 // deliverDown passes datagrams to link and returns its last new frame.
@@ -119,28 +117,4 @@ func TestLookupFetchesATransitionWithoutAmplification(t *testing.T) {
 			}
 		}
 	})
-}
-
-// BenchmarkAnswerInitiation measures an entry's work for one new phone, and for a repeat of its initiation.
-func BenchmarkAnswerInitiation(b *testing.B) {
-	server := NewServer(Config{
-		PrivateKey: serverKey, TokenAuthority: [32]byte(authorityKey[32:]),
-		Now: time.Now, BuildHandshakeFrame: func() []byte { return make([]byte, 300) }, Send: func(udp.Datagram) {},
-	})
-	defer server.Close()
-	handshake := must(must(NewDevice([32]byte{}, phoneKey, getToken())).NewHandshake(DerivePublicKey(serverKey)))
-	initiation := request{data: handshake.BuildInitiation(time.Now()), networkTime: tokenExpiry.Add(-time.Hour)}
-	for _, name := range []string{"new", "repeated"} {
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				if name == "new" {
-					clear(server.pending.byInitiation)
-				}
-				initiation.receivedAt = time.Now()
-				if dropReason := server.answerRequest(initiation); dropReason != "" {
-					b.Fatal(dropReason)
-				}
-			}
-		})
-	}
 }

@@ -163,21 +163,3 @@ func BenchmarkEntrySlot(b *testing.B) {
 	b.ReportMetric(float64(e.frameCount.Load())/phoneSlots, "frames/phone")
 	b.ReportMetric(sessionSize/loadPhoneCount, "B/session")
 }
-
-// BenchmarkHandshake measures the entry's side.
-func BenchmarkHandshake(b *testing.B) {
-	device := must(NewDevice([32]byte{}, phoneKey, getToken()))
-	initiation := must(device.NewHandshake(DerivePublicKey(serverKey))).BuildInitiation(time.Now())
-	server := NewServer(Config{
-		PrivateKey: serverKey, TokenAuthority: [32]byte(authorityKey[32:]), Send: func(udp.Datagram) {},
-		BuildHandshakeFrame: func() []byte { return make([]byte, 300) },
-	})
-	defer server.Close()
-	b.ReportAllocs()
-	for port := uint16(0); b.Loop(); port++ {
-		from := path{remote: netip.AddrPortFrom(phoneAddress.Addr(), port)}
-		if reason := server.answerRequest(request{from, initiation, time.Now(), tokenExpiry.Add(-time.Hour)}); reason != "" {
-			b.Fatal(reason)
-		}
-	}
-}

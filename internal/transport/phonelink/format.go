@@ -96,9 +96,6 @@ var (
 	ErrNotReady = errors.New("phonelink: entry is not ready")
 )
 
-// ChaCha20-Poly1305 is constant-time on phones without AES instructions, and its state is 32 bytes.
-var cipherSuite = noise.NewCipherSuite(curve.NoiseDH, noise.CipherChaChaPoly, noise.HashSHA256)
-
 // IsDatagram reports whether data belongs to this protocol and not to the validator mesh.
 func IsDatagram(data []byte) bool { return len(data) > 0 && data[0] >= typeInitiation }
 
@@ -115,9 +112,10 @@ func newKeyPair(privateKey [32]byte) noise.DHKey {
 }
 
 // newNoiseState starts an IK handshake. serverKey is nil on the server.
-func newNoiseState(networkID [32]byte, keyPair noise.DHKey, serverKey []byte) (*noise.HandshakeState, error) {
+func newNoiseState(exchange noise.DHFunc, networkID [32]byte, keyPair noise.DHKey, serverKey []byte) (*noise.HandshakeState, error) {
 	return noise.NewHandshakeState(noise.Config{
-		CipherSuite:   cipherSuite,
+		// ChaCha20-Poly1305 is constant-time on phones without AES instructions, and its state is 32 bytes.
+		CipherSuite:   noise.NewCipherSuite(exchange, noise.CipherChaChaPoly, noise.HashSHA256),
 		Pattern:       noise.HandshakeIK,
 		Initiator:     serverKey != nil,
 		Prologue:      append([]byte("mixledger phone link v3\x00"), networkID[:]...),

@@ -45,7 +45,7 @@ type Handshake struct {
 
 // NewHandshake returns an attempt to reach the entry with public key serverKey.
 func (d *Device) NewHandshake(serverKey [32]byte) (*Handshake, error) {
-	state, err := newNoiseState(d.networkID, d.keyPair, serverKey[:])
+	state, err := newNoiseState(curve.NoiseDH, d.networkID, d.keyPair, serverKey[:])
 	if err != nil {
 		return nil, fmt.Errorf("phonelink: start handshake: %w", err)
 	}

@@ -4,7 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/flynn/noise"
+
 	"github.com/bilvana/mixledger/internal/base/ratelimit"
+	"github.com/bilvana/mixledger/internal/crypto/curve"
 )
 
 // Anybody can send a request, from any source address. Requests are served in turn by host, and within a host by
@@ -17,6 +20,8 @@ const (
 	maxPortRequests   = 64
 	// maxUnverifiedHosts bounds one turn of all hosts to half a second.
 	maxUnverifiedHosts = 1024
+	// maxBatchSize is the number of lanes of the widest X25519 kernel.
+	maxBatchSize = 8
 	// After maxRequestAge the phone has repeated its request or given up.
 	maxRequestAge = 1500 * time.Millisecond
 	// A request, valid or not, costs twice the time that it took, within these bounds. Requests therefore leave the
@@ -69,17 +74,44 @@ func (s *Server) queueRequest(from path, data []byte, arrivedAt time.Time) {
 	}
 }
 
-// takeRequest returns the next request that is still worth an answer.
-func (s *Server) takeRequest() (next request, found bool) {
+// takeRequests returns the next requests that are still worth an answer, at most maxBatchSize.
+func (s *Server) takeRequests() (batch []request) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for {
-		next, found = s.requests.Pop()
-		if !found || time.Since(next.receivedAt) <= maxRequestAge {
-			return next, found
+	for len(batch) < maxBatchSize {
+		next, found := s.requests.Pop()
+		if !found {
+			break
 		}
-		s.drops["handshake_stale"]++
+		if time.Since(next.receivedAt) > maxRequestAge {
+			s.drops["handshake_stale"]++
+		} else {
+			batch = append(batch, next)
+		}
 	}
+	return batch
+}
+
+// answerBatch answers the repeats of an initiation last, so that they get a copy of its response.
+func (s *Server) answerBatch(batch []request) {
+	var tasks, repeats []func(noise.DHFunc)
+	for index, received := range batch {
+		task := func(exchange noise.DHFunc) {
+			if dropReason := s.answerRequest(received, exchange); dropReason != "" {
+				s.countDrop(dropReason)
+			}
+		}
+		if slices.ContainsFunc(batch[:index], func(earlier request) bool { return earlier.from == received.from }) {
+			repeats = append(repeats, task)
+		} else {
+			tasks = append(tasks, task)
+		}
+	}
+	runWithBatchedExchanges(tasks)
+	for _, repeat := range repeats {
+		repeat(curve.NoiseDH)
+	}
+	s.reservedIndexes = s.reservedIndexes[:0]
 }
 
 func (s *Server) answerRequests() {
@@ -91,17 +123,16 @@ func (s *Server) answerRequests() {
 			return
 		}
 		for s.waitUntil(timerGranularity, s.canServeRequests) {
-			received, found := s.takeRequest()
-			if !found {
+			batch, startedAt := s.takeRequests(), time.Now()
+			if len(batch) == 0 {
 				break
 			}
-			startedAt := time.Now()
-			if dropReason := s.answerRequest(received); dropReason != "" {
-				s.countDrop(dropReason)
-			}
-			cost := min(max(2*time.Since(startedAt), minRequestCost), maxRequestCost)
-			if !s.waitUntil(cost, func() bool { return limiter.Allow(time.Now(), cost, int(requestBurstTime/cost)) }) {
-				return
+			s.answerBatch(batch)
+			cost := min(max(2*time.Since(startedAt)/time.Duration(len(batch)), minRequestCost), maxRequestCost)
+			for range batch {
+				if !s.waitUntil(cost, func() bool { return limiter.Allow(time.Now(), cost, int(requestBurstTime/cost)) }) {
+					return
+				}
 			}
 		}
 	}

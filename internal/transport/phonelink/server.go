@@ -97,6 +97,8 @@ type Server struct {
 	closed        chan struct{}
 	closeOnce     sync.Once
 	worker        sync.WaitGroup
+	// reservedIndexes belongs to the worker, and holds those of its current batch.
+	reservedIndexes []uint32
 
 	mutex      sync.Mutex
 	byDevice   map[[32]byte]*Session

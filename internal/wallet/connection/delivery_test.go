@@ -16,7 +16,8 @@ import (
 
 func TestPhoneLeavesAPathThatStartsToDropLargeDatagrams(t *testing.T) {
 	for name, limits := range map[string]struct{ up, down int }{
-		"both": {256, 512}, "uplink": {256, 1500}, "downlink": {1500, 512}, "handshakes pass": {1500, 600},
+		"both": {256, 256}, "uplink": {256, 1500}, "downlink": {1500, 256},
+		"handshakes pass": {1500, message.MinSlotFrameSize},
 	} {
 		for schedule, adjust := range map[string]func(*chain.Parameters){"slotted": useShortDelays, "poisson": usePoisson} {
 			t.Run(name+"/"+schedule, func(t *testing.T) {
