@@ -176,7 +176,9 @@ func (c *UnsignedTransaction) ReadFrom(reader *wire.Reader) {
 	case ClassAccount:
 		c.readAccountFields(reader, tag)
 	case ClassOffice:
-		c.readOfficeFields(reader)
+		escaping := *reader // Only this copy moves to the heap.
+		c.readOfficeFields(&escaping)
+		*reader = escaping
 	}
 	if err := c.validate(); err != nil {
 		reader.Fail("%v", err)

@@ -7,11 +7,13 @@ package heapreserve
 
 import (
 	"os"
+	"reflect"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 )
 
 // Once the live heap outgrows the reserve, garbage may accumulate up to half of its size. A collection costs time only
@@ -45,6 +47,14 @@ func Reserve(extraBytes int64) {
 func CollectIfUsed() {
 	if use := readMemoryUse(); use.objectBytes > (debug.SetMemoryLimit(-1)-use.overheadBytes)/4*3 {
 		runtime.GC()
+	}
+}
+
+// AdviseHugePages asks for huge pages for a table of several megabytes, which must be a whole allocation that is not used yet.
+func AdviseHugePages[T any](table []T) {
+	const minSize = 4 << 20
+	if size := uintptr(len(table)) * reflect.TypeFor[T]().Size(); size >= minSize {
+		adviseHugePages(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(table))), size)) //nolint:gosec // The bytes are never accessed.
 	}
 }
 

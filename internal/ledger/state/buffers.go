@@ -1,6 +1,10 @@
 package state
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/bilvana/mixledger/internal/base/heapreserve"
+)
 
 // resetBuffer returns an empty slice with room for count elements. It reuses buffer if that is large enough, and
 // otherwise allocates with a margin, so that blocks of about one size cause no allocation and no copy.
@@ -19,11 +23,24 @@ func growBuffer[T any](buffer []T, count int) []T {
 	return append(make([]T, 0, max(len(buffer)+count, 2*cap(buffer))), buffer...)
 }
 
+// growTable extends a table with an element for each account to count elements. It leaves an eighth of the spare capacity
+// that append would. Accesses are random, so a large table gets huge pages.
+func growTable[T any](table []T, count int) []T {
+	if count > cap(table) {
+		grown := make([]T, len(table), count+count/32)
+		heapreserve.AdviseHugePages(grown[:cap(grown)])
+		copy(grown, table)
+		table = grown
+	}
+	return table[:count]
+}
+
 const listPageSize = 128
 
 // pagedList grows without copying, for lists whose length is known only after a block's last chunk.
 type pagedList[T any] struct {
-	pages  []*[listPageSize]T
+	// The nil check of a pointer to an array would load its first cache line on every access.
+	pages  [][]T
 	length int
 }
 
@@ -34,7 +51,7 @@ func (l *pagedList[T]) getElement(index int) *T {
 // addElement returns a new last element, which may hold an old value.
 func (l *pagedList[T]) addElement() *T {
 	if l.length == len(l.pages)*listPageSize {
-		l.pages = append(l.pages, new([listPageSize]T))
+		l.pages = append(l.pages, make([]T, listPageSize))
 	}
 	l.length++
 	return l.getElement(l.length - 1)

@@ -131,9 +131,7 @@ func (h orderHorizon) appendTo(buffer []byte) []byte {
 	return binary.AppendUvarint(binary.BigEndian.AppendUint64(buffer, h.keyPrefix), h.start)
 }
 
-// getFilterKey returns the key of id in a recordFilter.
-func getFilterKey(id ledger.OrderID) uint64 {
-	var padded [8]byte
-	copy(padded[1:], id[:])
-	return binary.BigEndian.Uint64(padded[:])
+// getFilterKey returns the key in a recordFilter of the order ID that id starts with.
+func getFilterKey(id []byte) uint64 {
+	return uint64(binary.LittleEndian.Uint32(id)) | uint64(binary.LittleEndian.Uint32(id[orderIDSize-4:]))<<24
 }

@@ -203,7 +203,7 @@ func TestFlushesAreSpreadOverBlocksAndBoundThePendingRecords(t *testing.T) {
 func TestFilterSpreadsConsecutiveOrderIDs(t *testing.T) {
 	const probeCount = 20_000
 	hashNumber := func(number uint64) uint64 {
-		return hashFilterKey(getFilterKey(ledger.OrderID(binary.LittleEndian.AppendUint64(nil, number))))
+		return hashFilterKey(getFilterKey(binary.LittleEndian.AppendUint64(nil, number)))
 	}
 	var filter recordFilter
 	falsePositiveCount := 0

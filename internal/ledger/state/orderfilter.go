@@ -44,7 +44,7 @@ func (t *orderTable) listFilterKeys(records recordList) iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
 		if t.hasEntries {
 			for entry := range records.listEntries() {
-				if !yield(getFilterKey(entry.getID())) {
+				if !yield(getFilterKey(entry)) {
 					return
 				}
 			}

@@ -40,7 +40,7 @@ func (e *executor) loadMatches(edit *orderEdit) {
 	matches.setRows(&e.contents, e.peekAccount(edit.account).Sent.Count)
 	for index := edit.rotationCount; index <= newerGeneration; index++ {
 		mayBeRecorded := func(part ledger.OrderPart) bool {
-			return e.parentOrders.mayHaveRecord(edit.account, index, getFilterKey(part.ID))
+			return e.parentOrders.mayHaveRecord(edit.account, index, getFilterKey(part.ID[:]))
 		}
 		if slices.ContainsFunc(parts, mayBeRecorded) {
 			matches.compareEntries(e.parentOrders.readGeneration(edit.account, index))
@@ -50,7 +50,7 @@ func (e *executor) loadMatches(edit *orderEdit) {
 }
 
 func (m *orderMatches) setRows(contents *ledger.UnsignedTransaction, sentIndex uint64) {
-	*m = orderMatches{m.rows[:0], m.disjoint[:0], 0, m.recordedIDs[:0], m.wholeLists[:0]}
+	m.rows, m.disjoint, m.firstBytes, m.recordedIDs, m.wholeLists = m.rows[:0], m.disjoint[:0], 0, m.recordedIDs[:0], m.wholeLists[:0]
 	for partIndex := range contents.Orders {
 		part := &contents.Orders[partIndex]
 		m.firstBytes |= 1 << (part.ID[0] % 64)
@@ -61,6 +61,9 @@ func (m *orderMatches) setRows(contents *ledger.UnsignedTransaction, sentIndex u
 	}
 	for index := range m.rows {
 		m.disjoint = append(m.disjoint, &m.rows[index])
+	}
+	if len(m.rows) == 1 {
+		return
 	}
 	slices.SortStableFunc(m.disjoint, func(a, b *rowMatch) int {
 		return cmp.Or(bytes.Compare(a.id[:], b.id[:]), cmp.Compare(a.Recipient, b.Recipient), cmp.Compare(a.offset, b.offset))

@@ -45,7 +45,7 @@ func (e *executor) prefetchOrders(upcoming []*candidate) {
 	if len(upcoming) > prefetch.Distance {
 		e.parentOrders.prefetchLog(upcoming[prefetch.Distance].account)
 		item := upcoming[prefetch.Distance/2]
-		e.parentOrders.prefetchFilters(item.account, getFilterKey(item.orderID))
+		e.parentOrders.prefetchFilters(item.account, getFilterKey(item.orderID[:]))
 	}
 }
 

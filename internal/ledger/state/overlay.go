@@ -8,16 +8,24 @@ import (
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
-// accountSet is a bitmap of account numbers.
+// accountSet is a bitmap of account numbers, after summarySize words with a bit for each of its words that is not zero.
 type accountSet []uint64
 
-func (s accountSet) addNumber(number uint32) { s[number/64] |= 1 << (number % 64) }
+const summarySize = ledger.MaxAccounts / 64 / 64
+
+func (s accountSet) addNumber(number uint32) {
+	s[summarySize+number/64] |= 1 << (number % 64)
+	s[number/64/64] |= 1 << (number / 64 % 64)
+}
 
 // appendNumbers appends the members in ascending order.
 func (s accountSet) appendNumbers(numbers []uint32) []uint32 {
-	for index, word := range s {
-		for ; word != 0; word &= word - 1 {
-			numbers = append(numbers, uint32(64*index+bits.TrailingZeros64(word)))
+	for summaryIndex, summary := range s[:(max(len(s)-summarySize, 0)+63)/64] {
+		for ; summary != 0; summary &= summary - 1 {
+			index := 64*summaryIndex + bits.TrailingZeros64(summary)
+			for word := s[summarySize+index]; word != 0; word &= word - 1 {
+				numbers = append(numbers, uint32(64*index+bits.TrailingZeros64(word)))
+			}
 		}
 	}
 	return numbers
@@ -78,8 +86,8 @@ func (o *overlay) removeAccounts() {
 
 // growIndexes extends indexes and dirty to accountCount accounts.
 func (o *overlay) growIndexes(accountCount uint32) {
-	o.indexes = append(o.indexes, make([]uint32, int(accountCount)-len(o.indexes))...)
-	o.dirty = append(o.dirty, make(accountSet, int(accountCount+63)/64-len(o.dirty))...)
+	o.indexes = growTable(o.indexes, int(accountCount))
+	o.dirty = append(o.dirty, make(accountSet, summarySize+int(accountCount+63)/64-len(o.dirty))...)
 }
 
 // preloadAccounts brings the accounts of single payments into the overlay and the CPU's cache, in ascending

@@ -126,7 +126,7 @@ func (s *State) readFrom(reader *wire.Reader, genesis *chain.Genesis, maxMemoryB
 	if reserveMemory(int64(accountCount+len(s.recent)) * maxLeafMemory); reader.Err() != nil {
 		return
 	}
-	s.accounts = growAccounts(nil, accountCount)
+	s.accounts = growTable[ledger.Account](nil, accountCount)
 	for index := range s.accounts {
 		s.accounts[index].ReadFrom(reader, format)
 		s.sentCount += s.accounts[index].Sent.Count

@@ -63,7 +63,10 @@ func NewState(genesis *chain.Genesis, allocation ledger.Allocation) (*State, err
 	if err != nil {
 		return nil, err
 	}
-	state := &State{accounts: allocation.BuildAccounts(), system: system.NewState(&genesis.Roles)}
+	state := &State{accounts: growTable[ledger.Account](nil, len(allocation)), system: system.NewState(&genesis.Roles)}
+	for number, opening := range allocation {
+		state.accounts[number].Key, state.accounts[number].Balance = opening.Key, opening.Balance
+	}
 	state.summary.Supply.Opening, state.summary.Format = total, genesis.Format
 	state.orders.hasEntries = genesis.Format >= chain.Format5
 	if genesis.Format != chain.Format1 {
@@ -98,7 +101,7 @@ func (s *State) Commit(execution *Execution) {
 	s.FlushOrders()
 	s.protectSnapshot(&changes.orders)
 	s.orders.commit(&changes.orders)
-	accounts := growAccounts(s.accounts, int(changes.summary.AccountCount))
+	accounts := growTable(s.accounts, int(changes.summary.AccountCount))
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -124,14 +127,6 @@ func (s *State) Commit(execution *Execution) {
 	if len(changes.numbers)/listPageSize >= len(changes.accounts.pages)/8 {
 		s.spareChanges = changes
 	}
-}
-
-// growAccounts returns accounts, extended to count. It leaves less spare capacity than append, which would add 46 B an account.
-func growAccounts(accounts []ledger.Account, count int) []ledger.Account {
-	if count > cap(accounts) {
-		accounts = append(make([]ledger.Account, 0, count+count/32), accounts...)
-	}
-	return accounts[:count]
 }
 
 // GetSummary returns the height, roots and totals.
