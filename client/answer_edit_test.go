@@ -35,7 +35,7 @@ func (o *balanceOracle) isParseError(edit func(ciphertext []byte) []byte) bool {
 }
 
 func TestCarrierLearnsNoBalanceFromEditedReplies(t *testing.T) {
-	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+	runWithAccounts(t, smallAccountCount, func(n *testNetwork) {
 		const spent, offset = 123_457, 1 + 1 + 1 + 32 // plaintext flags, account, sent count, sent accumulator
 		owner, carrier := n.openOfflinePhone(0), n.connectPhone(1, lossless)
 		owner.acceptReceipt(carrier.carry(owner.signCode("p", newOutput(7, spent), ""), StatusConfirmed, settleTimeout))
@@ -90,7 +90,7 @@ func TestCarrierLearnsNoBalanceFromEditedReplies(t *testing.T) {
 
 // The owner accepts the edited receipt code in both cases and sees no error.
 func TestSellerLearnsNoMagnitudeFromAnEditedReceiptCode(t *testing.T) {
-	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+	runWithAccounts(t, smallAccountCount, func(n *testNetwork) {
 		seller := n.connectPhone(9, lossless)
 		flags := map[uint64]bool{}
 		for account, remaining := range []uint64{10_000, 20_000} { // 2 and 3 bytes as a varint

@@ -76,14 +76,27 @@ func (w *wallet) handleAnswer(packet uint64, data []byte) error {
 	if w.book.NoteUnpackFailure(packet, sent.transactions, data) {
 		return w.commit()
 	}
-	handle := w.handleCarriedAnswer
-	if sent.group == outbox.OwnGroup {
-		handle = w.handleConfirmation
-		if len(sent.transactions) == 0 {
-			handle = w.handleQueryAnswer
-		}
+	return errors.Join(w.applyAndCommit(packet, func() error { return w.handlePart(sent, data) }), w.processWaiting())
+}
+
+// handleWholeAnswer processes an answer that needs no other part.
+func (w *wallet) handleWholeAnswer(sent *sentRequest, data []byte) error {
+	switch {
+	case sent.group != outbox.OwnGroup:
+		return w.handleCarriedAnswer(sent, data)
+	case len(sent.transactions) > 0:
+		return w.handleConfirmation(sent, data)
+	case ledger.IsArrivals(data):
+		return w.handleArrivals(sent, data)
 	}
-	return errors.Join(w.applyAndCommit(packet, func() error { return handle(sent, data) }), w.processWaiting())
+	return w.handleQueryAnswer(sent, data)
+}
+
+// expandHeight completes and returns the height of a decoded proof.
+func (w *wallet) expandHeight(proof *ledger.AccountProof) uint64 {
+	latest, _ := w.link.GetLatestHeader()
+	proof.ExpandHeight(latest.Height)
+	return proof.Height
 }
 
 // applyAndCommit runs a change that the reply to packet causes, or a code if packet is 0.
@@ -105,12 +118,19 @@ func (w *wallet) applyAndCommit(packet uint64, apply func() error) error {
 	return err
 }
 
-// awaitHeader makes processWaiting call apply with the certified header at height.
-func (w *wallet) awaitHeader(packet, height uint64, apply func(certifiedHeader) error) {
+// awaitHeader has apply called with the certified header at height: at once if that came with a first part, and otherwise by processWaiting.
+func (w *wallet) awaitHeader(packet, height uint64, apply func(certifiedHeader) error) error {
+	if header, isKnown := w.parts.getHeader(); isKnown && header.proof.Header.Height == height {
+		if err := w.holdHeader(header); err != nil {
+			return err
+		}
+		return apply(header)
+	}
 	if len(w.waiting) == maxWaitingAnswers {
 		w.waiting = slices.Delete(w.waiting, 0, 1)
 	}
 	w.waiting = append(w.waiting, waitingAnswer{packet, height, apply})
+	return nil
 }
 
 // retryAnswers processes the answers that lacked their header.
@@ -150,7 +170,7 @@ func (w *wallet) handleConfirmation(sent *sentRequest, data []byte) error {
 	if confirmation.Proof == nil {
 		return errors.New("confirmation has no proof")
 	}
-	w.awaitHeader(sent.packet, confirmation.Proof.Height, func(header certifiedHeader) error {
+	return w.awaitHeader(sent.packet, w.expandHeight(confirmation.Proof), func(header certifiedHeader) error {
 		proven, isComplete, err := w.applyConfirmation(sent.packet, header, confirmation)
 		if err == nil && !isComplete && (w.book.IsReplaced || w.hasUnresolved(sent, confirmation)) {
 			// The owner's pages disclose what a confirmation leaves opaque.
@@ -159,7 +179,6 @@ func (w *wallet) handleConfirmation(sent *sentRequest, data []byte) error {
 		}
 		return err
 	})
-	return nil
 }
 
 // applyConfirmation verifies a confirmation for the wallet's account and applies it like applySentPage.
@@ -169,6 +188,7 @@ func (w *wallet) applyConfirmation(
 	if !confirmation.Verify(header.proof.Header.AccountRoot) {
 		return provenPage{}, false, errWrongRoot
 	}
+	isContradicted := w.completePage(confirmation, header.proof.Header.AccountRoot)
 	if err := w.holdConfirmation(header, confirmation); err != nil {
 		return provenPage{}, false, err
 	}
@@ -176,7 +196,7 @@ func (w *wallet) applyConfirmation(
 		w.setViewKey(confirmation.SealedKey.Open(w.key), packet)
 	}
 	proven := provenPage{header: header, proof: confirmation.Proof, page: confirmation.Page}
-	if confirmation.Proof.RecentLeaf == 0 {
+	if confirmation.Proof.HasAccountLeaf() {
 		if statement := confirmation.OpenStatement(ledger.GetPublicKey(w.key), w.viewKey); statement != nil {
 			w.applyStatement(packet, header, statement)
 			proven.proof, proven.window = statement.GetProof(), &statement.Sequences
@@ -184,7 +204,12 @@ func (w *wallet) applyConfirmation(
 			w.requestViewKey(packet)
 		}
 	}
-	isComplete = w.applySentPage(packet, proven, packet != 0)
+	item := confirmation.Proof.Item
+	isComplete = w.applySentPage(packet, proven, w.parts.getAskedPacket(packet) != 0 && (item == nil || !item.IsSuperseded))
+	// An offline wallet's open codes explain the difference once their receipt codes arrive.
+	if isContradicted && (packet != 0 || len(w.book.Transactions) == 0) {
+		w.account.NeedsScan = true
+	}
 	return proven, isComplete, w.failure
 }
 
@@ -223,7 +248,7 @@ func (w *wallet) handleQueryAnswer(sent *sentRequest, data []byte) error {
 	switch {
 	case err != nil:
 	case answer.Statement != nil:
-		w.awaitHeader(sent.packet, answer.Height, func(header certifiedHeader) error {
+		return w.awaitHeader(sent.packet, answer.Height, func(header certifiedHeader) error {
 			return w.applyQueryAnswer(sent.packet, header, answer)
 		})
 	case answer.Page != nil:
@@ -254,7 +279,7 @@ func (w *wallet) applyQueryAnswer(packet uint64, header certifiedHeader, answer 
 	if err := w.holdHistories(header, &statement.Sent, &statement.Received, answer.Page); err != nil {
 		return err
 	}
-	isNew := packet != 0 || statement.Height > w.account.Balance.Height // A code can be scanned again.
+	isNew := w.parts.getAskedPacket(packet) != 0 || packet == 0 && statement.Height > w.account.Balance.Height // A code can be scanned again.
 	w.applyStatement(packet, header, statement)
 	proven := provenPage{header, statement.GetProof(), ledger.Page{Start: statement.Sent}, &statement.Sequences}
 	if page := answer.Page; page != nil && len(page.Sent) > 0 && page.Verify(statement.Sent) {
@@ -268,7 +293,7 @@ func (w *wallet) applyQueryAnswer(packet uint64, header certifiedHeader, answer 
 	if !w.applySentPage(packet, proven, isNew) {
 		w.startScan(proven)
 	}
-	if isNew && w.failure == nil {
+	if (isNew || packet != 0) && w.failure == nil {
 		w.advanceListReading(&proven.page, &statement.Sent)
 	}
 	return w.failure
@@ -279,8 +304,11 @@ func (w *wallet) applyStatement(packet uint64, header certifiedHeader, statement
 	account := &w.account
 	w.stageAccount()
 	if account.ViewKey == nil {
-		account.ViewKey = slices.Concat(statement.Key[:], statement.ViewKey[:])
+		account.ViewKey, account.ViewKeyHeight = slices.Concat(statement.Key[:], statement.ViewKey[:]), 0
 		w.setViewKey(statement.ViewKey, packet)
+	}
+	if statement.ViewKey == w.viewKey {
+		account.ViewKeyHeight = max(account.ViewKeyHeight, statement.Height)
 	}
 	if statement.Sent.Count < w.book.ProvenCount || statement.Height < account.Balance.Height {
 		return

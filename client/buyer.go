@@ -99,7 +99,11 @@ func (c *Client) SignBalanceCode() (string, error) {
 func (c *Client) SignHistoryCode() (string, error) {
 	return c.wallet.signQueryCode(func() *ledger.Query {
 		c.wallet.expireQueries()
-		return c.wallet.findMostUrgentQuery(true, true, true).query
+		query := c.wallet.findMostUrgentQuery(true, true, true).query
+		if query != nil && query.Kind == ledger.QueryArrivals { // Its carrier could read the answer.
+			return c.wallet.newQuery(ledger.QueryReceived, ledger.Checkpoint{})
+		}
+		return query
 	})
 }
 

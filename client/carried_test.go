@@ -53,7 +53,7 @@ func (p *testPhone) acceptReceipt(carried Carried) Payment {
 }
 
 func TestSellerCarriesTheSaleOfAnOfflineBuyer(t *testing.T) {
-	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+	runWithAccounts(t, smallAccountCount, func(n *testNetwork) {
 		buyer, seller := n.openOfflinePhone(0), n.connectPhone(1, lossless)
 		sale, err := seller.NewSale(250)
 		n.Require(err)

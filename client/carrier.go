@@ -76,8 +76,8 @@ func (s *carriedScan) hasClosed(sequence uint64) bool {
 func (s *carriedScan) provesVoid(code *carriedCode, genesis *chain.Genesis) bool {
 	precedesCode := func(entry ledger.SentEntry) bool { return entry.Sequence+ledger.WindowSize <= code.Sequence }
 	isComplete := s.page.Start.Count == 0 || slices.ContainsFunc(s.page.Sent, precedesCode)
-	isOld := !ledger.Transaction(code.Code.Data).IsCurrent() && s.proof.RecentLeaf == 0 && s.header.isCurrentFormat(genesis)
-	return isComplete && (isOld || s.hasClosed(code.Sequence))
+	isOld := !ledger.Transaction(code.Code.Data).IsCurrent() && s.header.isCurrentFormat(genesis)
+	return s.proof.HasAccountLeaf() && isComplete && (isOld || s.hasClosed(code.Sequence))
 }
 
 func (c *carriedCode) takeSnapshot() Carried {
@@ -281,7 +281,7 @@ func (w *wallet) handleCarriedAnswer(sent *sentRequest, data []byte) error {
 		}
 		return nil
 	}
-	w.awaitHeader(sent.packet, confirmation.Proof.Height, func(header certifiedHeader) error {
+	return w.awaitHeader(sent.packet, w.expandHeight(confirmation.Proof), func(header certifiedHeader) error {
 		if !confirmation.Verify(header.proof.Header.AccountRoot) {
 			return errWrongRoot
 		}
@@ -291,7 +291,6 @@ func (w *wallet) handleCarriedAnswer(sent *sentRequest, data []byte) error {
 		w.applyCarriedPage(sent, scan)
 		return nil
 	})
-	return nil
 }
 
 // applyCarriedPage finishes the codes whose sequence numbers the scan's page has, and continues the scan if
@@ -306,7 +305,7 @@ func (w *wallet) applyCarriedPage(sent *sentRequest, scan *carriedScan) {
 		} else if scan.provesVoid(code, w.config.Network.genesis) {
 			w.settleCarried(sent.packet, code, scan, len(scan.page.Sent))
 		} else if scan.isLookingFor(contents.Sequence) {
-			needsOlderPage = scan.page.Start.Height > 0 && scan.proof.RecentLeaf == 0
+			needsOlderPage = scan.page.Start.Height > 0 && scan.proof.HasAccountLeaf()
 		}
 	}
 	switch current := w.carrier.scans[sent.group]; {
@@ -354,12 +353,11 @@ func (w *wallet) handleCarriedQueryAnswer(sent *sentRequest, data []byte) error 
 	if err != nil {
 		return err
 	}
-	w.awaitHeader(sent.packet, height, func(header certifiedHeader) error {
+	return w.awaitHeader(sent.packet, height, func(header certifiedHeader) error {
 		for _, code := range w.carrier.listOpen(sent.group) {
 			code.ReceiptCode = w.config.Network.encodeReplyCode(BalanceReplyPrefix, header, code.Code.RosterEpoch, data)
 			w.finishCarried(sent.packet, header, code, StatusConfirmed)
 		}
 		return nil
 	})
-	return nil
 }

@@ -59,8 +59,8 @@ func (n *testNetwork) restoreFromPhrase(account uint32) *testPhone {
 }
 
 // runWithOlderCopy calls useLaterCopy on a new wallet, and then test on a copy from before that.
-func runWithOlderCopy(t *testing.T, useLaterCopy, test func(phone *testPhone)) {
-	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+func runWithOlderCopy(t *testing.T, accountCount int, useLaterCopy, test func(phone *testPhone)) {
+	runWithAccounts(t, accountCount, func(n *testNetwork) {
 		phone := n.connectPhone(0, lossless)
 		backup := phone.copyStore()
 		// This code leaves sequence number 0 unused.
@@ -78,7 +78,7 @@ func runWithUncarriedCode(t *testing.T, test func(second *testPhone, uncarried l
 		"phrase": func(n *testNetwork) *testPhone { return n.restoreFromPhrase(0) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+			runWithAccounts(t, smallAccountCount, func(n *testNetwork) {
 				first := n.openOfflinePhone(0)
 				for number := range 3 {
 					first.signCode(fmt.Sprint(number), newOutput(1, 9), "")
@@ -92,7 +92,7 @@ func runWithUncarriedCode(t *testing.T, test func(second *testPhone, uncarried l
 }
 
 func TestOlderCopyDoesNotRepeatAnOrderWithTheSequenceNumberOfAnUncarriedCode(t *testing.T) {
-	runWithOlderCopy(t, func(phone *testPhone) { phone.payAndConfirm("first", newOutput(2, 100)) }, func(phone *testPhone) {
+	runWithOlderCopy(t, smallAccountCount, func(phone *testPhone) { phone.payAndConfirm("first", newOutput(2, 100)) }, func(phone *testPhone) {
 		phone.pay("first", newOutput(2, 100))
 		payment, _ := phone.waitForStatus("first", StatusConfirmed, 2*slotLength)
 		if _, err := phone.ExportReceipts("first"); payment.Rows[0].Reason != ReasonAlreadyPaid || !errors.Is(err, ErrNoReceipt) {
@@ -110,7 +110,7 @@ func TestOlderCopyGetsTheResultOfEachRowOfARepeatedList(t *testing.T) {
 		list[index].Amount += openingBalance
 	}
 	var original Payment
-	runWithOlderCopy(t, func(phone *testPhone) {
+	runWithOlderCopy(t, accountCount, func(phone *testPhone) {
 		phone.pay("list", list...)
 		original, _ = phone.waitForStatus("list", StatusConfirmed, recoveryTimeout)
 	}, func(phone *testPhone) {
@@ -125,7 +125,7 @@ func TestOlderCopyGetsTheResultOfEachRowOfARepeatedList(t *testing.T) {
 }
 
 func TestOlderCopyRecognisesAPaymentThatWasMerged(t *testing.T) {
-	runWithOlderCopy(t, func(phone *testPhone) {
+	runWithOlderCopy(t, accountCount, func(phone *testPhone) {
 		for number := range 10 {
 			phone.pay(fmt.Sprint(number), newOutput(2, 1))
 		}
@@ -144,7 +144,7 @@ func TestOlderCopyDoesNotSendASaleThatALaterOnePaid(t *testing.T) {
 		phone.sendDirectly(saleID)
 		phone.waitForStatus(saleID, StatusConfirmed, recoveryTimeout)
 	}
-	runWithOlderCopy(t, func(phone *testPhone) { sendSale(phone, paidSaleID, 5) }, func(phone *testPhone) {
+	runWithOlderCopy(t, accountCount, func(phone *testPhone) { sendSale(phone, paidSaleID, 5) }, func(phone *testPhone) {
 		sendSale(phone, paidSaleID, 5)
 		phone.waitUntilReplaced()
 		phone.n.ExpectSpent(0, 5)
@@ -152,7 +152,7 @@ func TestOlderCopyDoesNotSendASaleThatALaterOnePaid(t *testing.T) {
 }
 
 func TestWalletRestoredFromItsPhrasePaysWithinFourSlots(t *testing.T) {
-	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+	runWithAccounts(t, smallAccountCount, func(n *testNetwork) {
 		lost := n.connectPhone(0, lossless)
 		lost.payAndConfirm("rent", newOutput(2, 100))
 		for number := range 60 {
@@ -225,7 +225,7 @@ func TestCopyPaysAndCancelsInSessionsOfOnePacket(t *testing.T) {
 }
 
 func TestOriginalPaysNothingAgainAfterACopyHasPaid(t *testing.T) {
-	runWithOlderCopy(t, func(phone *testPhone) { phone.payAndConfirm("rent", newOutput(2, 100)) }, func(phone *testPhone) {
+	runWithOlderCopy(t, accountCount, func(phone *testPhone) { phone.payAndConfirm("rent", newOutput(2, 100)) }, func(phone *testPhone) {
 		phone.signCode("rent", newOutput(2, 100), "")
 		phone.n.execute(phone.listSigned()...)
 		phone.sendDirectly("rent")
@@ -295,7 +295,7 @@ func TestCopyCancelsACodeOnlyAfterTheFence(t *testing.T) {
 }
 
 func TestCopyDoesNotShowCancelledForAnOrderThatItWouldHold(t *testing.T) {
-	runWithOlderCopy(t, func(phone *testPhone) {
+	runWithOlderCopy(t, accountCount, func(phone *testPhone) {
 		phone.n.AdvanceToOffset(time.Second)
 		for number := range 8 {
 			phone.pay(fmt.Sprint(number), newOutput(2, 1))
@@ -322,7 +322,7 @@ func TestPhraseRestoreDoesNotShowCancelledBeforeItsFirstProof(t *testing.T) {
 
 func TestSnapshotDoesNotRepeatAnOrderAfterItsFirstProof(t *testing.T) {
 	var earlierCode ledger.Transaction
-	runWithOlderCopy(t, func(phone *testPhone) {
+	runWithOlderCopy(t, accountCount, func(phone *testPhone) {
 		phone.signCode("rent", newOutput(2, 100), "")
 		earlierCode = phone.listSigned()[1]
 	}, func(phone *testPhone) {

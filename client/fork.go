@@ -164,7 +164,7 @@ func (w *wallet) isUnreadSale(code *carriedCode) bool {
 
 // holdConfirmation is holdHistories for a verified confirmation.
 func (w *wallet) holdConfirmation(header certifiedHeader, confirmation *ledger.Confirmation) error {
-	if confirmation.Proof.RecentLeaf != 0 { // It does not prove the end of the history.
+	if confirmation.Proof.IsPartial() { // It does not prove the end of the history.
 		return w.holdHeader(header)
 	}
 	return w.holdHistories(header, &confirmation.Proof.Sent, nil, &confirmation.Page)

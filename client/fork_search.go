@@ -52,13 +52,12 @@ func (s *receivedSearch) applyPage(page *ledger.Page) (isConsistent bool) {
 	return isConsistentWithPage(s.Earlier, page)
 }
 
-// startSearch requires the received history of a verified statement to extend forkRecord.Read, and to have the sales
+// startSearch requires the received history, which ends at end after the block at height, to extend forkRecord.Read, and to have the sales
 // that were paid since the last reading.
-func (w *wallet) startSearch(statement *ledger.Statement) {
-	end := statement.Received
+func (w *wallet) startSearch(end ledger.Checkpoint, height uint64) {
 	search := &receivedSearch{End: end, Earlier: w.fork.Read, Cursor: end, PreviousCursor: end}
 	for _, code := range w.carrier.codes {
-		if w.isUnreadSale(code) && code.ProofHeight <= statement.Height {
+		if w.isUnreadSale(code) && code.ProofHeight <= height {
 			search.Sales = append(search.Sales, saleEntry{code.Sender.GetIndex(), code.Sequence})
 		}
 	}

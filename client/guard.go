@@ -18,13 +18,16 @@ func deriveGuardKey(accountSeed [32]byte) [32]byte {
 	return [32]byte(hash.Sum(nil))
 }
 
-// routeQuery tells the link the route of the current packet, which holds planned if isSent. planned may be nil.
-func (w *wallet) routeQuery(planned *ledger.Query, isSent bool) {
+// routeQuery tells the link the route of the current packet, which holds planned if isSent. planned may be nil. It
+// reports whether the packet goes to the guard.
+func (w *wallet) routeQuery(planned *ledger.Query, isSent bool) bool {
 	if planned == nil {
 		w.link.ResetGuard(w.packets.last)
 	} else if isSent && !w.isQueryForOrders(planned) {
 		w.link.RouteToGuard(w.packets.last)
+		return true
 	}
+	return false
 }
 
 // isQueryForOrders reports whether a payment that the phone is sending may have caused query. Such a query takes the

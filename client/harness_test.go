@@ -47,3 +47,21 @@ func runNetwork(t *testing.T, entryCount int, adjust func(*chain.Parameters), te
 		test(&testNetwork{n, t, network})
 	})
 }
+
+const (
+	// With smallAccountCount accounts, one answer holds an account's proof, its view key and its balance.
+	smallAccountCount = 15
+	// With largeAccountCount accounts, every proof in the account tree has two parts.
+	largeAccountCount = 5000
+)
+
+// runWithAccounts calls test with a network of three validators and accountCount accounts.
+func runWithAccounts(t *testing.T, accountCount int, test func(n *testNetwork)) {
+	t.Helper()
+	t.Parallel()
+	phonenet.RunSeriallyWithAccounts(t, accountCount, useShortDelays, func(t *testing.T, n *phonenet.Network) {
+		network, err := NewNetwork(n.GenesisFile)
+		n.Require(err)
+		test(&testNetwork{n, t, network})
+	})
+}

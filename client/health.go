@@ -11,6 +11,9 @@ import (
 // rowsPerPacket is the number of rows of the largest usual size that fit a packet.
 const rowsPerPacket = 40
 
+// maxOnePartAccounts is about the number of accounts up to which one answer holds a statement.
+const maxOnePartAccounts = 511
+
 // GetHealth returns the state of the connection and the queue.
 func (c *Client) GetHealth() Health {
 	c.wallet.mutex.Lock()
@@ -23,6 +26,7 @@ func (c *Client) GetHealth() Health {
 	carriedCount := min(c.wallet.carrier.countOpen(), outbox.MaxOwnWait)
 	needsHistory, isReplaced, isTakingOver := c.wallet.book.NeedsHistory(), c.wallet.book.IsReplaced, c.wallet.book.IsTakingOver()
 	isReading := c.wallet.isReadingList() && c.wallet.account.Reading.IsActive
+	accountCount := c.wallet.account.Balance.AccountCount
 	c.wallet.unlock()
 	status := c.connection.GetStatus()
 	health := Health{
@@ -42,6 +46,9 @@ func (c *Client) GetHealth() Health {
 		}
 		if needsHistory {
 			health.Estimate += outbox.ReplyLag * status.Forecast.PacketInterval
+			if accountCount == 0 || accountCount > maxOnePartAccounts {
+				health.Estimate += status.Forecast.PacketInterval
+			}
 		}
 	}
 	return health

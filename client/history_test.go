@@ -66,7 +66,7 @@ func payListOf250Rows(t *testing.T, isRepeat bool, slotCount time.Duration) {
 }
 
 func TestIncomingPaymentsHaveTheirBlocksTimes(t *testing.T) {
-	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+	runWithAccounts(t, smallAccountCount, func(n *testNetwork) {
 		payer, online := n.connectPhone(0, lossless), n.connectPhone(1, lossless)
 		payer.pay("p", newOutput(1, 5), newOutput(2, 5))
 		payer.waitForStatus("p", StatusConfirmed, settleTimeout)

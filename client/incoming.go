@@ -3,8 +3,10 @@ package client
 import (
 	"cmp"
 	"encoding/hex"
+	"fmt"
 	"slices"
 
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 )
@@ -120,14 +122,70 @@ func (w *wallet) moveIncomingCursor(cursor pageCursor, maxHeight uint64) {
 		w.account.IncomingCount, w.account.IncomingHeight = state.incomingEnd.Count, state.incomingHeight
 		state.incomingFrom, state.incomingCursor, w.account.Balance.IncomingTime = state.nextIncomingFrom, nil, state.incomingTime
 		state.nextIncomingFrom, state.isRequestedByCode = 0, false
-		if w.packets.last > 0 {
-			state.pollUntil = w.packets.last + pollPackets
-		}
+		w.account.IncomingAccumulator = state.incomingEnd.Accumulator
 		w.stageAccount()
 		w.stage(clockKey, encodeRecord(w.clock))
 	}
 	for _, code := range w.carrier.codes {
 		w.dateCarried(code)
+	}
+}
+
+// handleArrivals processes an answer that proves the incoming payments after those that the query names.
+func (w *wallet) handleArrivals(sent *sentRequest, data []byte) error {
+	if sent.query == nil || sent.query.Kind != ledger.QueryArrivals {
+		return fmt.Errorf("%w: the request asked for no arrivals", ErrInvalidProof)
+	}
+	latest, _ := w.link.GetLatestHeader()
+	start := ledger.Checkpoint{Count: sent.query.End.Count, Accumulator: sent.query.End.Accumulator}
+	arrivals, err := ledger.DecodeArrivals(data, start, latest.Height)
+	if err != nil {
+		return err
+	}
+	return w.awaitHeader(sent.packet, arrivals.Height, func(header certifiedHeader) error {
+		if !arrivals.Verify(header.proof.Header.AccountRoot, w.book.Number) {
+			w.distrustIncomingEnd(start)
+			return errWrongRoot
+		}
+		return w.applyArrivals(sent.packet, header, arrivals)
+	})
+}
+
+// distrustIncomingEnd makes the next reading start from a statement. After a fork no arrivals extend what the wallet has read.
+func (w *wallet) distrustIncomingEnd(end ledger.Checkpoint) {
+	if end.Accumulator == w.account.IncomingAccumulator {
+		w.stageAccount()
+		w.account.IncomingAccumulator = chain.Hash{}
+	}
+}
+
+// applyArrivals reads verified arrivals as if a statement and its page had proven them.
+func (w *wallet) applyArrivals(packet uint64, header certifiedHeader, arrivals *ledger.Arrivals) error {
+	entries, end := arrivals.Page.Received, arrivals.Page.ComputeEnd()
+	end.Height = entries[len(entries)-1].Height
+	if err := w.holdHistories(header, nil, &end, nil); err != nil || w.queries.incomingCursor != nil || end.Count <= w.account.IncomingCount {
+		return err
+	}
+	for _, entry := range entries {
+		if entry.Index >= w.account.IncomingCount && entry.Height > w.account.Balance.Height {
+			w.addReceived(entry)
+		}
+	}
+	w.clock.addAnchor(clockAnchor{arrivals.Height, header.proof.Header.Slot})
+	if w.startSearch(end, arrivals.Height); w.failure == nil {
+		w.startIncomingReading(packet, end, arrivals.Height, w.config.Network.genesis.GetSlotStart(header.proof.Header.Slot))
+		w.applyReceivedPage(packet, &arrivals.Page)
+	}
+	return w.failure
+}
+
+// addReceived corrects a balance that was proven before entry.
+func (w *wallet) addReceived(entry ledger.ReceivedEntry) {
+	w.stageAccount()
+	if entry.Sender == ledger.RedemptionAccount || entry.Sender == ledger.ReversalAccount {
+		w.account.Balance.subtract(entry.Amount)
+	} else {
+		w.account.Balance.Amount += entry.Amount
 	}
 }
 

@@ -94,6 +94,8 @@ func (l *loader) loadRecord(key string, data []byte) error {
 		return decodeRecord(key, data, &l.clock)
 	case key == scanKey || strings.HasPrefix(key, carriedScanPrefix):
 		l.loadScan(key, data)
+	case key == partsKey:
+		l.loadParts(data)
 	case key == turnKey:
 		return decodeRecord(key, data, &l.packets.storedTurn)
 	case key == latestListKey:

@@ -32,21 +32,29 @@ type modelLedger struct {
 	entries []ledger.ExecutedTransaction
 }
 
-func newModelNetwork(t testing.TB) *Network {
+// modelNetwork is a genesis and its accounts.
+type modelNetwork struct {
+	*Network
+	allocation ledger.Allocation
+}
+
+func newModelNetwork(t testing.TB, accountCount int) modelNetwork {
+	allocation := phonenet.BuildAllocation(accountCount)
 	base := chaintest.NewNetwork(t, chain.LayerCount, chain.GetDefaultParameters("")).Genesis
 	genesis := &chain.Genesis{
-		Format: base.Format, Time: base.Time, Parameters: base.Parameters, Members: base.Members, AccountRoot: phonenet.GetAllocation().ComputeRoot(),
+		Format: base.Format, Time: base.Time, Parameters: base.Parameters, Members: base.Members, AccountRoot: allocation.ComputeRoot(),
 		Roles: chain.Roles{TokenAuthority: base.Roles.TokenAuthority, Approvers: phonenet.ListApproverKeys()},
 	}
 	genesisFile, err := genesis.Encode()
 	requireNoError(t, err)
 	network, err := NewNetwork(genesisFile)
 	requireNoError(t, err)
-	return network
+	return modelNetwork{network, allocation}
 }
 
-func newModelLedger(t *rapid.T, genesis *chain.Genesis) *modelLedger {
-	state, err := ledgerstate.NewState(genesis, phonenet.GetAllocation())
+func newModelLedger(t *rapid.T, network modelNetwork) *modelLedger {
+	genesis := network.genesis
+	state, err := ledgerstate.NewState(genesis, network.allocation)
 	l := &modelLedger{t: t, genesis: genesis, state: state, headers: []chain.Header{genesis.Header()}}
 	l.require(err)
 	l.saveBlock()
@@ -108,6 +116,7 @@ func (l *modelLedger) GetFirstSessionTime() time.Time { return time.Time{} }
 func (l *modelLedger) GetWorkingSince() time.Time     { return time.Time{} }
 func (l *modelLedger) RouteToGuard(uint64)            {}
 func (l *modelLedger) RecordQueryProgress(uint64)     {}
+func (l *modelLedger) RecordQueryPart(bool)           {}
 func (l *modelLedger) ResetGuard(uint64)              {}
 
 // modelWallet is one store, and its wallet while that is open.
@@ -181,7 +190,11 @@ func (w *modelWallet) runSlot(isDelivered, isAnswered bool) {
 	})
 	l.saveBlock(request.Submission.Transactions...)
 	requests := []ledger.Request{request}
-	if answer := ledger.SetUnpackFailures(l.state.AnswerBatch(requests, l, message.AnswerSize), requests, message.AnswerSize)[0]; answer != nil && isAnswered {
+	answer := ledger.SetUnpackFailures(l.state.AnswerBatch(requests, l, message.AnswerSize), requests, message.AnswerSize)[0]
+	if l.state.GetSummary().AccountCount == largeAccountCount {
+		answer = imitateDeepestTree(l.state, l, request, answer)
+	}
+	if answer != nil && isAnswered {
 		if err := w.wallet.handleAnswer(number, answer); !errors.Is(err, errInjected) {
 			l.require(err)
 		}

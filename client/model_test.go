@@ -54,9 +54,13 @@ func init() { _, _ = flag.Set("rapid.checks", "25"), flag.Set("rapid.seed", "1")
 
 // TestOneActiveWallet has copies, restores, key replacements, edited lists, payouts, codes, cancellations and crashes.
 // journal/wallet-rewrite.md lists the changes of the wallet that make it fail.
-func TestOneActiveWallet(t *testing.T) {
+func TestOneActiveWallet(t *testing.T) { checkOneActiveWallet(t, accountCount) }
+
+func TestOneActiveWalletOfALargeNetwork(t *testing.T) { checkOneActiveWallet(t, largeAccountCount) }
+
+func checkOneActiveWallet(t *testing.T, accountCount int) {
 	t.Parallel()
-	network := newModelNetwork(t)
+	network := newModelNetwork(t, accountCount)
 	checkModel(t, func(t *rapid.T) {
 		m := newAccountModel(t, network)
 		defer m.closeWallets()
@@ -85,9 +89,9 @@ func checkModel(t *testing.T, property func(*rapid.T)) {
 	rapid.Check(t, func(t *rapid.T) { rapid.SyncTest(t, property) })
 }
 
-func newAccountModel(t *rapid.T, network *Network) *accountModel {
+func newAccountModel(t *rapid.T, network modelNetwork) *accountModel {
 	return &accountModel{
-		network: network, ledger: newModelLedger(t, network.genesis), seed: phonenet.GetAccountSeed(0),
+		network: network.Network, ledger: newModelLedger(t, network), seed: phonenet.GetAccountSeed(0),
 		byKey: map[string]*modelDebt{}, signed: map[chain.Hash]*signedTransaction{},
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/wallet/outbox"
 )
@@ -16,9 +17,8 @@ const (
 	pageTimeoutPackets = 8
 	// incomingQueryPeriod gives any query one packet in this many while transactions are queued.
 	incomingQueryPeriod = 4
-	// A request for the incoming payments is a poll if the previous one ended at most pollPackets earlier. A poll asks
-	// for a page only once a statement shows a new entry, because a page costs the exit up to 16 block reads.
-	pollPackets = 3
+	// arrivalsHeightStep is the precision of the height in a ledger.QueryArrivals.
+	arrivalsHeightStep = ledger.ArrivalsLifetime / 3
 )
 
 // queryState tracks the account queries in progress. Only scan is durable.
@@ -37,10 +37,10 @@ type queryState struct {
 	incomingTime   time.Time
 	// isRequestedByCode is set from RequestIncomingByCode until the reading ends.
 	isRequestedByCode bool
-	// pollUntil is the greatest incomingFrom of a poll.
-	pollUntil uint64
-	scan      *historyScan
-	scanKeys  []string // of the scans that the Store has
+	// arrivalsHeight dates the ledger.QueryArrivals for incomingFrom.
+	arrivalsHeight uint64
+	scan           *historyScan
+	scanKeys       []string // of the scans that the Store has
 	// lastPacket carried a query, or had none waiting.
 	lastPacket uint64
 
@@ -103,8 +103,8 @@ func (c *Client) RequestIncomingByCode() {
 	c.wallet.queries.isRequestedByCode, c.wallet.queries.incomingCursor = true, nil // Its statement can be of any age.
 }
 
-// GetBalance returns the last proven state of the account. Every answer to a payment updates it too. It needs
-// no network.
+// GetBalance returns the last proven state of the account. Each confirmed payment and each proven arrival changes its
+// Amount too. It needs no network.
 func (c *Client) GetBalance() Balance {
 	c.wallet.mutex.Lock()
 	defer c.wallet.unlock()
@@ -134,7 +134,9 @@ func (w *wallet) requestQuery(includeIncoming bool) error {
 	// A pending request is not restarted, or frequent calls would keep it from completing.
 	w.queries.balanceFrom = cmp.Or(w.queries.balanceFrom, w.packets.last+1)
 	if includeIncoming || !w.config.Offline && slices.ContainsFunc(w.carrier.codes, w.isUnreadSale) { // A balance alone can hide a fork that undid the sale.
-		w.queries.incomingFrom = cmp.Or(w.queries.incomingFrom, w.packets.last+1)
+		if header, _ := w.link.GetLatestHeader(); w.queries.incomingFrom == 0 {
+			w.queries.incomingFrom, w.queries.arrivalsHeight = w.packets.last+1, header.Height-header.Height%arrivalsHeightStep
+		}
 	}
 	if includeIncoming && w.config.Offline {
 		w.queries.incomingCursor = nil // No packet makes it expire, and its statement can be of any age.
@@ -160,6 +162,16 @@ func (w *wallet) newBalanceQuery() *ledger.Query {
 	return w.newQuery(ledger.QueryBalance, ledger.Checkpoint{})
 }
 
+// newIncomingQuery returns the query that starts a reading of the incoming payments. It names what the wallet has read, so that
+// an exit reads blocks only for a new entry, and can prove that in one answer.
+func (w *wallet) newIncomingQuery() *ledger.Query {
+	known := ledger.Checkpoint{Count: w.account.IncomingCount, Accumulator: w.account.IncomingAccumulator, Height: w.queries.arrivalsHeight}
+	if known.Count > 0 && known.Accumulator == (chain.Hash{}) {
+		return w.newQuery(ledger.QueryReceived, ledger.Checkpoint{})
+	}
+	return w.newQuery(ledger.QueryArrivals, known)
+}
+
 // planQuery returns the query for the next packet. In an outage no order causes one: it would name the account at the
 // reconnection, which the order's delay is to prevent.
 func (w *wallet) planQuery() plannedQuery {
@@ -181,8 +193,8 @@ func (w *wallet) findMostUrgentQuery(mayServeOrders, mayServeRequests, mayReadAh
 		return plannedQuery{w.newQuery(ledger.QuerySent, w.listReader.Cursor), true}
 	case mayServeRequests && state.incomingCursor != nil:
 		return plannedQuery{query: w.newQuery(ledger.QueryReceived, state.incomingCursor.end)}
-	case mayServeRequests && (state.incomingFrom > state.pollUntil || state.isRequestedByCode):
-		return plannedQuery{query: w.newQuery(ledger.QueryReceived, ledger.Checkpoint{})}
+	case mayServeRequests && (state.incomingFrom != 0 || state.isRequestedByCode):
+		return plannedQuery{query: w.newIncomingQuery()}
 	case mayServeRequests && state.isRequested():
 		return plannedQuery{query: w.newBalanceQuery()}
 	case mayReadAhead && w.findActiveSearch() != nil:
@@ -246,12 +258,12 @@ func (w *wallet) countQuery(query *ledger.Query) {
 }
 
 // encodeQuery returns the request of the current packet for query.
-func (w *wallet) encodeQuery(query *ledger.Query, isHalted bool) []byte {
+func (w *wallet) encodeQuery(query *ledger.Query, isHalted, isGuarded bool) []byte {
 	if !isHalted {
 		w.countQuery(query)
 	}
 	w.queries.lastPacket = w.packets.last
-	w.packets.sent = append(w.packets.sent, &sentRequest{packet: w.packets.last})
+	w.packets.sent = append(w.packets.sent, &sentRequest{packet: w.packets.last, query: query, isGuarded: isGuarded})
 	return query.Sign(w.config.Network.genesis.ID(), w.key)
 }
 
@@ -261,20 +273,29 @@ func (w *wallet) advanceQueries(packet uint64, statement *ledger.Statement, netw
 	isRequestedByCode := packet == 0 && state.isRequestedByCode
 	if packet == 0 {
 		packet = math.MaxUint64 // The user has just had the code carried.
+	} else if packet = w.parts.getAskedPacket(packet); packet == 0 {
+		state.nextIncomingFrom = state.incomingFrom // An earlier session's statement is read, and the request remains.
 	}
-	startsReading := (isRequestedByCode || state.incomingFrom != 0 && packet >= state.incomingFrom) && state.incomingCursor == nil
+	startsReading := (isRequestedByCode || state.incomingFrom != 0 && (packet == 0 || packet >= state.incomingFrom)) && state.incomingCursor == nil &&
+		statement.Height >= w.account.IncomingHeight
 	endsBalanceRequest := state.balanceFrom != 0 && packet >= state.balanceFrom
 	if endsBalanceRequest {
 		state.balanceFrom = 0
 	}
 	if startsReading || endsBalanceRequest && state.incomingFrom == 0 && w.fork.Read.Count > 0 && !w.config.Offline {
-		w.startSearch(statement)
+		w.startSearch(statement.Received, statement.Height)
 	}
 	if startsReading && w.failure == nil {
-		if packet >= state.nextIncomingFrom {
-			state.nextIncomingFrom = 0
-		}
-		state.incomingEnd, state.incomingHeight, state.incomingTime = statement.Received, statement.Height, networkTime
-		w.moveIncomingCursor(pageCursor{end: statement.Received, packet: min(packet, w.packets.last)}, statement.Received.Height)
+		w.startIncomingReading(packet, statement.Received, statement.Height, networkTime)
 	}
+}
+
+// startIncomingReading follows the proof, in the answer to packet, that the received history ends at end after the block at height.
+func (w *wallet) startIncomingReading(packet uint64, end ledger.Checkpoint, height uint64, networkTime time.Time) {
+	state := &w.queries
+	if packet >= state.nextIncomingFrom {
+		state.nextIncomingFrom = 0
+	}
+	state.incomingEnd, state.incomingHeight, state.incomingTime = end, height, networkTime
+	w.moveIncomingCursor(pageCursor{end: end, packet: min(packet, w.packets.last)}, end.Height)
 }

@@ -226,7 +226,7 @@ func (m *walletModel) addOrder(rowCount, selector int) *modelOrder {
 		output := newOutput(uint32(10+index), uint64(1+len(m.orders)))
 		switch (selector + index) % 23 {
 		case 0:
-			output.Recipient = AccountFromIndex(accountCount)
+			output.Recipient = AccountFromIndex(largeAccountCount)
 		case 1:
 			output.Amount += openingBalance
 		case 2, 3:

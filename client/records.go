@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 )
 
@@ -70,9 +71,13 @@ type accountState struct {
 	BalanceSentCount uint64 `json:"balance_sent_count,omitempty"`
 	// ViewKey is the account key followed by its verified view key, or empty.
 	ViewKey []byte `json:"view_key,omitempty"`
+	// ViewKeyHeight is that of the latest statement that had ViewKey, or 0.
+	ViewKeyHeight uint64 `json:"view_key_height,omitempty"`
 	// IncomingCount and IncomingHeight are those of the statement at Balance.IncomingTime.
 	IncomingCount  uint64 `json:"incoming_count,omitempty"`
 	IncomingHeight uint64 `json:"incoming_height,omitempty"`
+	// IncomingAccumulator is that of the received history at IncomingCount. Earlier releases left it zero.
+	IncomingAccumulator chain.Hash `json:"incoming_accumulator,omitzero"`
 	// RemovedSaleHeight is the result of GetRemovedSaleHeight.
 	RemovedSaleHeight uint64 `json:"removed_sale_height,omitempty"`
 }

@@ -13,8 +13,13 @@ import (
 
 // Two copies of a wallet get the same calls and replies, but one gets each reply only after its next packet is built.
 func TestPacketDoesNotDependOnTheReplyToThePreviousOne(t *testing.T) {
+	for _, count := range []int{accountCount, largeAccountCount} {
+		t.Run(fmt.Sprint(count, " accounts"), func(t *testing.T) { checkReplyLag(t, newModelNetwork(t, count)) })
+	}
+}
+
+func checkReplyLag(t *testing.T, network modelNetwork) {
 	t.Parallel()
-	network := newModelNetwork(t)
 	checkModel(t, func(t *rapid.T) {
 		m := newAccountModel(t, network)
 		defer m.closeWallets()
@@ -38,10 +43,13 @@ func TestPacketDoesNotDependOnTheReplyToThePreviousOne(t *testing.T) {
 			if order.IsRepeat = slot > 0; prompt.wallet.listReader != nil {
 				order.Outputs = order.Outputs[:min(len(order.Outputs), 1)]
 			}
+			asksBalance := slot == 0 && rapid.Bool().Draw(t, "balance")
 			var number uint64
 			var requests [2][]byte
 			for index, w := range twins {
-				_, _ = w.Pay(order)
+				if _, _ = w.Pay(order); asksBalance {
+					m.ledger.require(w.RequestBalance())
+				}
 				w.wallet.submitRequest(func(packet uint64, request []byte) { number, requests[index] = packet, request })
 			}
 			if !bytes.Equal(requests[0], requests[1]) {

@@ -22,6 +22,11 @@ type sentRequest struct {
 	group  outbox.Group
 	// transactions is empty for a query.
 	transactions []ledger.Transaction
+	// query is set for one of the wallet's own.
+	query *ledger.Query
+	// request is the encoding without a ledger.PartSelector.
+	request                []byte
+	hasSelector, isGuarded bool
 }
 
 // packetState is what the wallet knows about its payload packets.
@@ -70,6 +75,9 @@ func (w *wallet) buildRequest() (request []byte) {
 	}
 	// In a halt every resend would show the account to an exit again. The queue leaves as one merged transaction instead.
 	isHalted := w.isChainHalted()
+	if request = w.encodeDuePart(isHalted); request != nil {
+		return request
+	}
 	planned, isUrgent := w.selectQuery()
 	var items []outbox.Item
 	if !w.book.IsStopped(packet) && !isUrgent && !isHalted {
@@ -84,11 +92,11 @@ func (w *wallet) buildRequest() (request []byte) {
 		})
 	}
 	isQuery := len(items) == 0 && planned.query != nil
-	w.routeQuery(planned.query, isQuery)
+	isGuarded := w.routeQuery(planned.query, isQuery)
 	if isQuery {
-		request = w.encodeQuery(planned.query, isHalted)
+		request = w.selectPart(w.encodeQuery(planned.query, isHalted, isGuarded))
 	} else if len(items) > 0 {
-		request = w.encodeItems(items)
+		request = w.selectPart(w.encodeItems(items))
 	}
 	w.advanceTurn(planned, isQuery)
 	return request

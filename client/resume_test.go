@@ -20,7 +20,7 @@ func (p *testPhone) executeUninferableCodes(codeCount int) {
 
 func TestHistoryScanResumesAcrossSessionsOf30Seconds(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-		const codeCount, maxSessionCount = 60, 12
+		const codeCount, maxSessionCount = 60, 20
 		phone := n.openOfflinePhone(0)
 		phone.config.HistoryLimit = 2 * codeCount
 		phone.executeUninferableCodes(codeCount)
@@ -108,7 +108,7 @@ func TestQueuedPaymentConfirmsInOneSessionOfOnePacket(t *testing.T) {
 }
 
 func TestRowsThatAReplyUnblocksLeaveTwoPacketsAfterTheQuery(t *testing.T) {
-	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+	runWithAccounts(t, smallAccountCount, func(n *testNetwork) {
 		time.Sleep(2 * slotLength)
 		phone := n.restoreFromPhrase(0)
 		phone.pay("queued", newOutput(1, 5))
@@ -134,7 +134,7 @@ func TestOldRejectionIsProvenInSessionsOfOnePacket(t *testing.T) {
 			n.execute(phone.listSigned()[2+number])
 		}
 		phone.start().sendDirectly("rejected") // An earlier call would be followed by an outage.
-		phone.restartUntil("the rejection is proven", 10, func() bool { return phone.hasStatus("rejected", StatusRejected) })
+		phone.restartUntil("the rejection is proven", 16, func() bool { return phone.hasStatus("rejected", StatusRejected) })
 	})
 }
 
@@ -163,7 +163,7 @@ func TestCarrierPagesBackInSessionsOfOnePacket(t *testing.T) {
 		n.Require(err)
 		n.execute(buyer.listSigned()...)
 		n.executeCancels(0, 1, 40)
-		carrier.restartUntil("the code is confirmed", 6, func() bool { return carrier.isCarriedConfirmed(carried.ID) })
+		carrier.restartUntil("the code is confirmed", 9, func() bool { return carrier.isCarriedConfirmed(carried.ID) })
 		buyer.acceptReceipt(carrier.carry(buyer.signCode("p", newOutput(1, 5), ""), StatusConfirmed, 0))
 		records, _ := carrier.config.Store.Load()
 		for key := range records {

@@ -106,7 +106,7 @@ func TestCopyWithoutACollisionPaysNothingElseUnderAPaidKey(t *testing.T) {
 		"edited list": {buildList(2, 50), []Output{newOutput(11, 50), newOutput(10, 60)}, []string{"confirmed/already_paid", conflict}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runWithOlderCopy(t, func(phone *testPhone) { phone.payAndConfirm("key", testCase.first...) }, func(phone *testPhone) {
+			runWithOlderCopy(t, accountCount, func(phone *testPhone) { phone.payAndConfirm("key", testCase.first...) }, func(phone *testPhone) {
 				phone.n.expectRows(phone.settle((*Client).Pay, Order{Key: "key", Outputs: testCase.second, IsRepeat: true}), testCase.expected...)
 				phone.waitUntilReplaced()
 				phone.n.ExpectSpent(0, 100)
@@ -255,7 +255,7 @@ func TestOneKeyCoversOwnMoneyAndAPayout(t *testing.T) {
 
 func TestCodeOfAPayoutsRowDoesNotRepeatOwnMoney(t *testing.T) {
 	rows := buildList(2, 5)
-	runWithOlderCopy(t, func(phone *testPhone) { phone.payAndConfirm("week", rows...) }, func(phone *testPhone) {
+	runWithOlderCopy(t, accountCount, func(phone *testPhone) { phone.payAndConfirm("week", rows...) }, func(phone *testPhone) {
 		n := phone.n
 		n.ApprovePayout(ledger.PayoutID(DerivePayoutID("week")), 0, convertOutputs(rows))
 		payment, err := phone.SignCode(Order{Key: "week", Outputs: rows[:1], PayoutID: DerivePayoutID("week"), IsList: true, IsRepeat: true}, "")

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 )
@@ -16,24 +17,30 @@ const maxSettledEntries = ledger.WindowSize / 2
 // nothing more. packet is 0 if it came in a code. isNew is orderbook.Proof.IsNew.
 func (w *wallet) applySentPage(packet uint64, proven provenPage, isNew bool) (isComplete bool) {
 	end, page := proven.proof.Sent, proven.page
-	if proven.proof.RecentLeaf == 0 && w.holdSentPage(&page) != nil {
+	if !proven.proof.IsPartial() && w.holdSentPage(&page) != nil {
 		return true // Recorded in w.failure.
 	}
 	maxHeight := proven.header.proof.Header.Height
 	if proven.window != nil { // Only a statement proves end.Height.
 		maxHeight = cmp.Or(end.Height, maxHeight)
 	}
+	var orderEnd uint64
+	if part := w.parts.joined; part != nil && part.packet == 0 {
+		orderEnd = part.OrderEnd
+	}
 	wasReplaced := w.book.IsReplaced
 	result := w.book.ApplyProof(orderbook.Proof{
 		Packet: packet, Time: w.config.Network.genesis.GetSlotStart(proven.header.proof.Header.Slot),
-		MaxHeight: maxHeight, Page: page, End: end, Window: proven.window, IsPartial: proven.proof.RecentLeaf != 0, IsNew: isNew,
-		IsCurrentFormat: proven.header.isCurrentFormat(w.config.Network.genesis),
+		MaxHeight: maxHeight, Page: page, End: end, Window: proven.window, IsPartial: proven.proof.IsPartial(), IsNew: isNew,
+		IsCurrentFormat: proven.header.isCurrentFormat(w.config.Network.genesis), CheckedOrderEnd: orderEnd,
 	})
 	w.stageAccount()
 	proven.page = result.Page
 	for _, execution := range result.Executions {
 		w.subtractPaid(result.Page.Start.Count+uint64(execution.Offset), execution)
-		w.stageReceipt(&proven, execution)
+		if w.stageReceipt(&proven, execution); execution.Offset == len(proven.page.Sent)-1 {
+			w.adoptSealedBalance(proven.header, proven.proof)
+		}
 	}
 	if w.book.IsReplaced && !wasReplaced {
 		for _, order := range w.book.Orders {
@@ -58,13 +65,48 @@ func (w *wallet) subtractPaid(index uint64, execution orderbook.Execution) {
 	if index < w.account.BalanceSentCount || contents.Kind == ledger.KindPayout {
 		return
 	}
-	balance := &w.account.Balance
 	for rowIndex, output := range contents.Outputs {
 		if execution.Outcomes[rowIndex] == ledger.OutcomeConfirmed {
-			balance.Known = balance.Known && output.Amount <= balance.Amount
-			balance.Amount -= min(output.Amount, balance.Amount)
+			w.account.Balance.subtract(output.Amount)
 		}
 	}
+}
+
+// adoptSealedBalance takes the balance from a verified proof of an own entry, if the wallet has the view key that sealed it.
+func (w *wallet) adoptSealedBalance(header certifiedHeader, proof *ledger.AccountProof) {
+	account, proven := &w.account, &header.proof.Header
+	isKeyKnown := account.ViewKey != nil && account.ViewKeyHeight > 0 && ledger.KeepsViewKey(w.book.Number, account.ViewKeyHeight, proven.Height)
+	if proof.Item == nil || proof.Item.SealedBalance == nil || !isKeyKnown || proven.Height < account.Balance.Height {
+		return
+	}
+	balance := &account.Balance
+	balance.Amount, balance.Frozen = proof.Item.OpenBalance(proven.AccountRoot, w.viewKey)
+	balance.Known, balance.Height, balance.Time = true, proven.Height, w.config.Network.genesis.GetSlotStart(proven.Slot)
+	account.BalanceSentCount = proof.Sent.Count
+	w.clock.addAnchor(clockAnchor{proven.Height, proven.Slot})
+}
+
+func (b *Balance) subtract(amount uint64) {
+	b.Known = b.Known && amount <= b.Amount
+	b.Amount -= min(amount, b.Amount)
+}
+
+// completePage gives a verified confirmation that lacks its accumulator the one that the wallet's own entries lead to. It
+// reports whether they contradict it, so that only the history can explain the difference.
+func (w *wallet) completePage(confirmation *ledger.Confirmation, accountRoot chain.Hash) (isContradicted bool) {
+	page, isCompletable := confirmation.GetUnprovenPage()
+	matchesEnd := func(end ledger.Checkpoint) bool { return confirmation.MatchesEnd(accountRoot, end) }
+	switch base := w.book.Base; {
+	case !isCompletable || confirmation.Proof.Sent.Count < base.Count:
+		return false
+	case confirmation.Proof.Sent.Count == base.Count:
+		return !matchesEnd(base)
+	}
+	page, isFound := w.book.InferStart(page, matchesEnd)
+	if isFound {
+		confirmation.CompletePage(page)
+	}
+	return !isFound
 }
 
 // hasUnresolved reports whether a confirmation, which left entries unexplained, calls for reading them.

@@ -43,7 +43,7 @@ func TestRestoredWalletBuysWithinThreeSlotsWhateverItsHistory(t *testing.T) {
 	for _, entryCount := range []int{0, 60, 1000} {
 		for _, origin := range []string{"phrase", "new key"} {
 			t.Run(fmt.Sprint(entryCount, " entries, ", origin), func(t *testing.T) {
-				runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+				runWithAccounts(t, smallAccountCount, func(n *testNetwork) {
 					seller := n.connectPhone(1, lossless)
 					n.addEntries(entryCount)
 					n.dropPageAnswers()
@@ -89,7 +89,7 @@ func TestRestoredWalletBuysAfterOneCarriedCodeWhateverItsHistory(t *testing.T) {
 }
 
 func TestReplacedPhoneSaysSoAndStops(t *testing.T) {
-	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+	runWithAccounts(t, smallAccountCount, func(n *testNetwork) {
 		lost, seller := n.connectPhone(0, lossless), n.connectPhone(1, lossless)
 		code := lost.signCode("code", newOutput(1, 9), "")
 		lost.pay("executed", newOutput(2, 100))

@@ -86,7 +86,7 @@ func TestExpiredCodeIsProvenVoid(t *testing.T) {
 				time.Sleep(20 * slotLength)
 				code := buyer.signLaterCode(0)
 				n.executeCancels(0, sequence+ledger.WindowSize, 1)
-				carried := n.connectPhone(1, lossless).carry(code, StatusCancelled, 20*slotLength)
+				carried := n.connectPhone(1, lossless).carry(code, StatusCancelled, 30*slotLength)
 				if carried.Reason != ReasonCodeVoid || carried.Sequence != sequence {
 					n.t.Errorf("the code is %+v, expected a void one with sequence number %d", carried, sequence)
 				}
@@ -97,7 +97,7 @@ func TestExpiredCodeIsProvenVoid(t *testing.T) {
 
 func TestPagesOfAnOldCodeEndItsBackoff(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-		const laterCount, entriesPerPage = 240, 12
+		const laterCount, entriesPerPage = 240, 6
 		buyer := n.openOfflinePhone(0)
 		code := buyer.signLaterCode(0)
 		n.execute(buyer.listSigned()...)
@@ -133,7 +133,7 @@ func TestListIsPaidHoweverSlowTheStoreIs(t *testing.T) {
 	}
 }
 
-func TestPollingForIncomingPaymentsAsksForPagesOnlyAfterAChange(t *testing.T) {
+func TestPollingForIncomingPaymentsAsksForNoPages(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		seller := n.connectPhone(1, lossless)
 		countPageRequests := func() (count int) {
@@ -154,8 +154,8 @@ func TestPollingForIncomingPaymentsAsksForPagesOnlyAfterAChange(t *testing.T) {
 			n.t.Errorf("the wallet asked for %d pages of an unchanged account", count)
 		}
 		n.connectPhone(0, lossless).pay("direct", newOutput(1, 5))
-		if count := countPageRequests(); count == 0 || len(seller.ListIncoming()) != 1 {
-			n.t.Errorf("%d pages gave the payments %+v, expected one", count, seller.ListIncoming())
+		if count := countPageRequests(); count > 0 || len(seller.ListIncoming()) != 1 {
+			n.t.Errorf("%d pages gave the payments %+v, expected one payment without a page", count, seller.ListIncoming())
 		}
 	})
 }

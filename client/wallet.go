@@ -18,7 +18,7 @@ import (
 //
 //	orders.go, buyer.go ────> book ──> outbox ── requests.go ──> packet
 //	carried.go: other accounts' codes ───┘         └── queries.go
-//	reply ──> answers.go ──> book, carrier.go, incoming.go, latest_list.go
+//	reply ──> parts.go ──> answers.go ──> book, carrier.go, incoming.go, latest_list.go
 //
 // Invariant: a change is in the Store before it is sent or reported. After a failed
 // commit the wallet signs nothing more and the phone sends only cover.
@@ -58,6 +58,7 @@ type wallet struct {
 	outbox  outbox.Outbox
 	packets packetState
 	queries queryState
+	parts   partState
 	waiting []waitingAnswer
 
 	// These accumulate until commit.
@@ -82,6 +83,7 @@ type link interface {
 	CountSlotsWithoutBlock() uint64
 	RouteToGuard(number uint64)
 	RecordQueryProgress(number uint64)
+	RecordQueryPart(isValid bool)
 	ResetGuard(number uint64)
 }
 

@@ -11,14 +11,13 @@ import (
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger/codec"
-	"github.com/bilvana/mixledger/internal/ledger/merkle"
 )
 
 const (
 	// MaxAmount bounds every amount and the sum of opening and issued money,
 	// so no balance can overflow.
 	MaxAmount = 999_999_999_999_999_999
-	// MaxAccounts is the largest account count whose Merkle path fits a reply.
+	// MaxAccounts is the largest account count whose Merkle path fits two answers.
 	MaxAccounts = 1 << 21
 
 	// accountTextOffset gives every text form at least 6 digits and no leading zero.
@@ -128,7 +127,7 @@ func (a Allocation) ComputeRootInFormat(format chain.Format) chain.Hash {
 	if format == chain.Format1 {
 		return BuildTree(accounts).ComputeRoot()
 	}
-	tree := BuildAccountTree(ConvertAccounts(accounts), accounts, merkle.DigestUpdate{})
+	tree := BuildAccountTree(format, ConvertAccounts(accounts), accounts, nil, nil)
 	return tree.Nodes.ComputeRoot()
 }
 

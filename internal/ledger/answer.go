@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
@@ -18,6 +19,14 @@ const (
 	answerHasSealedKey
 	answerHasProof
 	answerHasOmitted
+	answerHasItem
+	answerIsFirstPart
+	// These two are whole first bytes.
+	answerSecondPart
+	answerArrivals = answerSecondPart + 1
+
+	// answerIsLong marks the first part of an answer to a query whose second part continues its ciphertext.
+	answerIsLong = answerHasProof
 )
 
 // Flags in the first plaintext byte of the answer to a query.
@@ -36,6 +45,8 @@ type Answer struct {
 	ViewKey   ViewKey
 	Statement *Statement
 	Page      *Page
+	// IsFirstPart is set by the exit if Statement lacks its upper path, or if Page alone is longer than an answer.
+	IsFirstPart bool
 }
 
 func (a *Answer) appendPlaintext(buffer []byte) []byte {
@@ -58,9 +69,19 @@ func (a *Answer) ComputeSize(hasSealedKey bool) int {
 	return size + tagSize
 }
 
+// ComputeSizeBound returns a size that holds the answer without its page, whatever the account's contents are. A
+// carrier sees whether an answer has two parts, so that depends on this size alone.
+func (a *Answer) ComputeSizeBound(hasSealedKey bool) int {
+	widest := *a.Statement
+	widest.Sent.Count, widest.Sequences = counterBound, SequenceWindow{2 * counterBound, math.MaxUint64}
+	widest.Account = widest.widenPrivate()
+	return (&Answer{Height: a.Height, Statement: &widest}).ComputeSize(hasSealedKey)
+}
+
 // Seal returns exactly size bytes, which must be at least ComputeSize. sealedKey may be nil.
 func (a *Answer) Seal(sealedKey *SealedViewKey, size int) []byte {
-	buffer := append(make([]byte, 0, size), setFlag(answerToQuery, answerHasSealedKey, sealedKey != nil))
+	flags := setFlag(setFlag(answerToQuery, answerHasSealedKey, sealedKey != nil), answerIsFirstPart, a.IsFirstPart)
+	buffer := append(make([]byte, 0, size), setFlag(flags, answerIsLong, a.IsFirstPart && a.Statement == nil && a.Page != nil))
 	buffer = binary.AppendUvarint(buffer, a.Height)
 	if sealedKey != nil {
 		buffer = append(buffer, sealedKey[:]...)
@@ -75,9 +96,10 @@ func (a *Answer) Seal(sealedKey *SealedViewKey, size int) []byte {
 
 // ReadAnswerHeight returns the height that the answer to a query claims.
 func ReadAnswerHeight(sealed []byte) (uint64, error) {
+	sealed, _ = splitParts(sealed)
 	reader := wire.NewReader(sealed)
 	flags, height := reader.Uint8(), reader.Uvarint()
-	if flags&^answerHasSealedKey != answerToQuery || reader.Err() != nil {
+	if flags&^(answerHasSealedKey|answerIsFirstPart|answerIsLong) != answerToQuery || reader.Err() != nil {
 		return 0, ErrNotAnswer
 	}
 	return height, nil
@@ -92,6 +114,10 @@ func OpenAnswer(key ed25519.PrivateKey, sealed []byte) (*Answer, error) {
 func OpenAnswerWithViewKey(key ed25519.PrivateKey, viewKey ViewKey, sealed []byte) (*Answer, error) {
 	if _, err := ReadAnswerHeight(sealed); err != nil {
 		return nil, err
+	}
+	sealed, upperPath := splitParts(sealed)
+	if sealed[0]&answerIsLong != 0 {
+		sealed = slices.Concat(sealed, upperPath)
 	}
 	reader := wire.NewReader(sealed[1:])
 	answer := &Answer{Height: reader.Uvarint(), ViewKey: viewKey}
@@ -111,7 +137,7 @@ func OpenAnswerWithViewKey(key ed25519.PrivateKey, viewKey ViewKey, sealed []byt
 	flags := reader.Bounded(answerHasStatement | answerHasPage)
 	if flags&answerHasStatement != 0 {
 		answer.Statement = &Statement{Height: answer.Height, Account: Account{Key: GetPublicKey(key), ViewKey: answer.ViewKey}}
-		answer.Statement.readFields(reader)
+		answer.Statement.readFields(reader, upperPath)
 	}
 	if flags&answerHasPage != 0 {
 		answer.Page = new(Page)

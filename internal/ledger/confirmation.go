@@ -19,6 +19,8 @@ type Confirmation struct {
 	// Proof is nil if the submission had an End. Page ends there, or else at Proof.Sent.
 	Proof *AccountProof
 	Page  Page
+	// Hints holds the exit's word on the entries before Page, if Proof is partial.
+	Hints []SentEntry
 	// Bit i of Omitted is the exit's word that submitted transaction i can no longer execute, and that its sequence number
 	// is not in Page.
 	Omitted uint8
@@ -30,7 +32,11 @@ type Confirmation struct {
 
 // AppendTo appends the binary form, which is not self-delimiting. known lists transactions that the reader has.
 func (c *Confirmation) AppendTo(buffer []byte, known []Transaction) []byte {
+	if c.Proof != nil && c.Proof.Item != nil {
+		return c.appendItemForm(buffer, known)
+	}
 	flags := setFlag(setFlag(answerToSubmission, answerHasProof, c.Proof != nil), answerHasOmitted, c.Omitted != 0)
+	flags = setFlag(flags, answerIsFirstPart, c.Proof != nil && !c.Proof.Path.IsWhole())
 	if buffer = append(buffer, setFlag(flags, answerHasSealedKey, c.SealedKey != nil)); c.Omitted != 0 {
 		buffer = append(buffer, c.Omitted)
 	}
@@ -51,44 +57,57 @@ func (c *Confirmation) EncryptPrivate(account *Account) {
 	account.ViewKey.applyCipher(c.Private, c.Proof.PrivateDigest[:])
 }
 
-// DecodeConfirmation inverts AppendTo, for a submission of account. The result aliases data.
+// DecodeConfirmation inverts AppendTo, for a submission of account. data may be a result of JoinParts, and the result aliases it.
+// The caller sets Proof.Height, or calls its ExpandHeight.
 func DecodeConfirmation(data []byte, account uint32, known []Transaction) (*Confirmation, error) {
-	reader := wire.NewReader(data)
+	data, upperPath := splitParts(data)
+	reader, confirmation := wire.NewReader(data), new(Confirmation)
 	flags := reader.Uint8()
-	if flags&^(answerHasProof|answerHasOmitted|answerHasSealedKey) != answerToSubmission {
-		reader.Fail("first byte is %#x", flags)
-	}
-	confirmation := new(Confirmation)
 	if flags&answerHasOmitted != 0 {
 		confirmation.Omitted = reader.Uint8()
 	}
-	if flags&answerHasProof != 0 {
-		confirmation.Proof = &AccountProof{Height: reader.Uvarint(), Number: account, RecentLeaf: codec.ReadAccountNumber(reader), PrivateDigest: chain.ReadHash(reader)}
-		confirmation.Proof.Path.ReadFrom(reader, MaxAccounts)
+	switch kind := flags &^ answerHasOmitted; {
+	case kind&^(itemIsSuperseded|itemHasLaterCount|itemHasAccumulator) == answerHasItem:
+		confirmation.readItemForm(reader, flags, account, known)
+	case kind&^(answerHasProof|answerHasSealedKey|answerIsFirstPart) == answerToSubmission:
+		if flags&answerHasProof != 0 {
+			confirmation.Proof = &AccountProof{Height: reader.Uvarint(), Number: account, RecentLeaf: codec.ReadAccountNumber(reader), PrivateDigest: chain.ReadHash(reader)}
+			confirmation.Proof.Path.ReadFrom(reader, MaxAccounts, upperPath)
+		}
+		confirmation.readPageAndPrivate(reader, flags, known)
+	default:
+		reader.Fail("first byte is %#x", flags)
 	}
-	if confirmation.Page.ReadFrom(reader, known); len(confirmation.Page.Received) > 0 {
-		reader.Fail("page has received entries")
-	}
-	if flags&answerHasSealedKey != 0 {
-		confirmation.SealedKey = new(SealedViewKey)
-		reader.Fill(confirmation.SealedKey[:])
-	}
-	confirmation.Private = reader.Bytes(min(reader.Len(), privateSize))
 	if err := finishPadded(reader); err != nil {
 		return nil, fmt.Errorf("ledger: decode confirmation: %w", err)
-	}
-	if confirmation.Proof != nil {
-		confirmation.Proof.Sent = confirmation.Page.ComputeEnd()
 	}
 	return confirmation, nil
 }
 
+func (c *Confirmation) readPageAndPrivate(reader *wire.Reader, flags uint8, known []Transaction) {
+	if c.Page.ReadFrom(reader, known); len(c.Page.Received) > 0 {
+		reader.Fail("page has received entries")
+	}
+	if flags&answerHasSealedKey != 0 {
+		c.SealedKey = new(SealedViewKey)
+		reader.Fill(c.SealedKey[:])
+	}
+	if c.Private = reader.Bytes(min(reader.Len(), privateSize)); c.Proof != nil {
+		c.Proof.Sent = c.Page.ComputeEnd()
+	}
+}
+
 // Verify reports whether Proof and Page match the header's accountRoot at Proof.Height.
 func (c *Confirmation) Verify(accountRoot chain.Hash) bool {
-	if c.Proof != nil && c.Proof.RecentLeaf != 0 {
+	switch {
+	case c.Proof == nil:
+		return false
+	case c.Proof.Item != nil:
+		return c.verifyItem(accountRoot)
+	case c.Proof.RecentLeaf != 0:
 		return c.verifyRecent(accountRoot)
 	}
-	return c.Proof != nil && c.Page.Verify(c.Proof.Sent) && c.Proof.Verify(accountRoot)
+	return c.Page.Verify(c.Proof.Sent) && c.Proof.Verify(accountRoot)
 }
 
 // ListOmitted returns the sequence numbers that Omitted names among the submitted transactions.
@@ -107,17 +126,22 @@ func (c *Confirmation) ListOmitted(submitted []Transaction) (sequences []uint64)
 // HasWholePrivate reports whether Private is not truncated.
 func (c *Confirmation) HasWholePrivate() bool { return len(c.Private) == privateSize }
 
-// computePrivateBound returns a size that the private half does not exceed, and that depends on nothing that is hidden
-// from a carrier. The sequence window is not hidden.
-func (a *Account) computePrivateBound() int {
-	const counterBound = 1<<28 - 1 // 85 years of blocks
+// counterBound is 85 years of blocks.
+const counterBound = 1<<28 - 1
+
+// widenPrivate returns the account with the longest encoding of each field that is hidden from a payment's carrier. The
+// sequence window is not hidden.
+func (a *Account) widenPrivate() Account {
 	widest := *a
 	widest.Balance = MaxAmount
 	for _, counter := range []*uint64{&widest.Sent.Height, &widest.Received.Height, &widest.Received.Count} {
 		*counter = max(*counter, counterBound)
 	}
-	return len(widest.appendPrivate(nil))
+	return widest
 }
+
+// ComputePrivateBound returns a size that the private half does not exceed, and that depends on nothing that is hidden.
+func (a *Account) ComputePrivateBound() int { return len(new(a.widenPrivate()).appendPrivate(nil)) }
 
 // OpenStatement returns the whole account, as trustworthy as Proof. It returns nil if a key is wrong, if any byte of
 // Private is modified, or if Private is too short for some balance.
@@ -130,8 +154,8 @@ func (c *Confirmation) OpenStatement(key [32]byte, viewKey ViewKey) *Statement {
 	}
 	reader := wire.NewReader(plaintext)
 	statement.readPrivate(reader)
-	if finishPadded(reader) != nil || len(plaintext) < statement.computePrivateBound() ||
-		proof.RecentLeaf != 0 || statement.computePrivateDigest() != proof.PrivateDigest {
+	if finishPadded(reader) != nil || len(plaintext) < statement.ComputePrivateBound() ||
+		!proof.HasAccountLeaf() || statement.computePrivateDigest() != proof.PrivateDigest {
 		return nil
 	}
 	return statement

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
+	"math/big"
 	"slices"
 
 	"golang.org/x/crypto/chacha20"
@@ -154,23 +155,27 @@ const (
 	formKnown
 )
 
+// findKnown returns the index of the entry's transaction in known, or -1.
+func (e *SentEntry) findKnown(known []Transaction) int {
+	preimage := e.Transaction.GetIDPreimage()
+	return slices.IndexFunc(known, func(other Transaction) bool { return !e.IsFormat1 && bytes.Equal(other.GetIDPreimage(), preimage) })
+}
+
 // AppendTo appends the entry's form in a page. known lists transactions that the reader has.
 func (e *SentEntry) AppendTo(buffer []byte, known []Transaction) []byte {
-	preimage := e.Transaction.GetIDPreimage()
-	knownIndex := slices.IndexFunc(known, func(other Transaction) bool { return bytes.Equal(other.GetIDPreimage(), preimage) })
-	switch {
+	switch knownIndex := e.findKnown(known); {
 	case e.IsFormat1:
 		buffer = append(append(buffer, formFormat1), e.ID[:]...)
 	case knownIndex >= 0:
 		buffer = binary.AppendUvarint(buffer, uint64(formKnown+knownIndex))
 	case e.Transaction != nil:
-		buffer = append(append(buffer, formTransaction), preimage...)
+		buffer = appendIDPreimage(append(buffer, formTransaction), e.Transaction)
 	case e.RowsDigest != chain.Hash{}:
 		buffer = append(append(binary.AppendUvarint(append(buffer, formRows), e.Sequence), e.ID[:]...), e.RowsDigest[:]...)
 	default:
 		return append(binary.AppendUvarint(append(buffer, formOpaque), e.Sequence), e.Digest[:]...)
 	}
-	return wire.AppendSized(buffer, e.Outcomes)
+	return appendSummary(buffer, e.Outcomes)
 }
 
 // readSentEntry reads the entry at index of its chain. Every field but Outcomes is derived from what the chain hashes.
@@ -190,18 +195,46 @@ func readSentEntry(reader *wire.Reader, index uint64, known []Transaction) SentE
 	default:
 		transaction = known[form-formKnown]
 	}
-	entry, err := NewSentEntry(transaction, readSummary(reader))
+	return openEntry(reader, transaction, readSummary(reader))
+}
+
+// openEntry is NewSentEntry, and makes reader fail on an error.
+func openEntry(reader *wire.Reader, transaction Transaction, summary OutcomeSummary) SentEntry {
+	entry, err := NewSentEntry(transaction, summary)
 	if err != nil {
 		reader.Fail("sent entry: %v", err)
 	}
 	return entry
 }
 
+// appendIDPreimage appends the bytes that the ID hashes or, if that is shorter, a zero byte, the sized packed form and R.
+func appendIDPreimage(buffer []byte, transaction Transaction) []byte {
+	preimage := transaction.GetIDPreimage()
+	if contents, err := transaction.Decode(); err == nil && len(contents.Orders) > 0 && len(contents.Outputs) > 1 {
+		_, signature := transaction.SplitSignatures()
+		packed := append(wire.AppendSized([]byte{0}, contents.AppendPacked(nil, PackingComplete)), signature[:32]...)
+		if len(packed) < len(preimage) {
+			preimage = packed
+		}
+	}
+	return append(buffer, preimage...)
+}
+
 // readIDPreimage returns an account kind with zeros for the missing bytes of its signature.
 func readIDPreimage(reader *wire.Reader) Transaction {
 	var contents UnsignedTransaction
 	var signature [64]byte
-	if contents.ReadFrom(reader); contents.Kind.GetClass() != ClassAccount {
+	if lookahead := *reader; lookahead.Uint8() == 0 {
+		var err error
+		*reader = lookahead
+		if contents, err = DecodePacked(reader.Sized(reader.Len())); err != nil {
+			reader.Fail("packed transaction: %v", err)
+			return nil
+		}
+	} else {
+		contents.ReadFrom(reader)
+	}
+	if contents.Kind.GetClass() != ClassAccount {
 		reader.Fail("%v is not an account kind", contents.Kind)
 	} else if contents.Encoding != EncodingSalted {
 		reader.Fill(signature[:32])
@@ -209,6 +242,35 @@ func readIDPreimage(reader *wire.Reader) Transaction {
 	return append(contents.AppendTo(nil), signature[:]...)
 }
 
+// packedOutcomeBits is the size of one row's outcome in a packed summary.
+const packedOutcomeBits = 6
+
+// appendSummary appends sized(summary) or, if that is shorter, varint(MaxSummarySize + row count) and the packed outcomes.
+// A summary can take two bytes a row, for which an answer has no room.
+func appendSummary(buffer []byte, summary OutcomeSummary) []byte {
+	rowCount := summary.countRows()
+	if packedSize := (rowCount*packedOutcomeBits + 7) / 8; packedSize+1 < len(summary) {
+		if outcomes, err := summary.Expand(rowCount); err == nil && slices.Max(outcomes) < 1<<packedOutcomeBits && bytes.Equal(SummarizeOutcomes(outcomes), summary) {
+			packed := new(big.Int)
+			for _, outcome := range outcomes {
+				packed.Or(packed.Lsh(packed, packedOutcomeBits), big.NewInt(int64(outcome)))
+			}
+			return append(binary.AppendUvarint(buffer, uint64(MaxSummarySize+rowCount)), packed.FillBytes(make([]byte, packedSize))...)
+		}
+	}
+	return wire.AppendSized(buffer, summary)
+}
+
 func readSummary(reader *wire.Reader) OutcomeSummary {
-	return append(OutcomeSummary(nil), reader.Sized(MaxSummarySize)...)
+	size := int(reader.Bounded(MaxSummarySize + MaxRows))
+	if size <= MaxSummarySize {
+		return append(OutcomeSummary(nil), reader.Bytes(size)...)
+	}
+	outcomes := make([]Outcome, size-MaxSummarySize)
+	packed := new(big.Int).SetBytes(reader.Bytes((len(outcomes)*packedOutcomeBits + 7) / 8))
+	for index := range slices.Backward(outcomes) {
+		outcomes[index] = Outcome(new(big.Int).And(packed, big.NewInt(1<<packedOutcomeBits-1)).Uint64())
+		packed.Rsh(packed, packedOutcomeBits)
+	}
+	return SummarizeOutcomes(outcomes).LimitSize()
 }

@@ -20,6 +20,15 @@ type ViewKey [16]byte
 // ViewKeyLifetime is the number of blocks after which an account's view key is replaced: 30 days of 10 s blocks.
 const ViewKeyLifetime = 1 << 18
 
+// KeepsViewKey reports whether endHeight is at least startHeight, and no block after startHeight and up to endHeight rotates
+// the view key of account.
+func KeepsViewKey(account uint32, startHeight, endHeight uint64) bool {
+	countRotations := func(height uint64) uint64 {
+		return (height - min(height, uint64(account%ViewKeyLifetime))) / ViewKeyLifetime
+	}
+	return startHeight <= endHeight && countRotations(startHeight) == countRotations(endHeight)
+}
+
 // TreeSeed is a hash of every leaf that the account tree has had. Only readers of the ledger know it.
 type TreeSeed chain.Hash
 
@@ -106,17 +115,35 @@ func ComputeLeafDigests(digests []byte, getAccount func(index int) *Account) {
 	})
 }
 
-// AccountTree is the account tree of format 2.
+// AccountTree is the account tree of format 2 and later.
 type AccountTree struct {
 	Seed    TreeSeed
-	Digests []byte // of the accounts' leaves, concatenated
+	Digests []byte // of all leaves, concatenated
+	Groups  []byte // the digests of the groups of leaves, if the tree has those
 	Nodes   merkle.SaltedTree
 }
 
-// BuildAccountTree returns the tree that seed describes. extra holds the leaves that follow the accounts.
-func BuildAccountTree(seed TreeSeed, accounts []Account, extra merkle.DigestUpdate) AccountTree {
-	tree := AccountTree{Seed: seed, Digests: make([]byte, len(accounts)*merkle.DigestSize)}
+// NewTreeShape returns the shape of an account tree in format, without its RootDepth.
+func NewTreeShape(format chain.Format, accountCount, extraCount int) merkle.Shape {
+	isGrouped := format >= chain.Format5 && accountCount+extraCount >= merkle.MinGroupedLeaves
+	return merkle.Shape{AccountCount: uint32(accountCount), ExtraCount: uint32(extraCount), IsGrouped: isGrouped}
+}
+
+// BuildAccountTree returns the tree that seed describes. extra holds the digests of the leaves that follow the accounts, and
+// rootPath is merkle.SaltedTree.RootPath.
+func BuildAccountTree(format chain.Format, seed TreeSeed, accounts []Account, extra, rootPath []byte) AccountTree {
+	// The margin lets a block add accounts or the orders leaf without a copy.
+	size := len(accounts) * merkle.DigestSize
+	tree := AccountTree{Seed: seed, Digests: make([]byte, size, size+size/64+len(extra)+merkle.DigestSize)}
 	ComputeLeafDigests(tree.Digests, func(index int) *Account { return &accounts[index] })
-	tree.Nodes.Build(seed.DeriveSalt(), merkle.Shape{AccountCount: uint32(len(accounts)), ExtraCount: uint32(len(extra.Indexes))}, tree.Digests, extra)
+	tree.Digests = append(tree.Digests, extra...)
+	shape, saltedLeaves := NewTreeShape(format, len(accounts), len(extra)/merkle.DigestSize), tree.Digests
+	if shape.RootDepth = uint8(len(rootPath) / merkle.NodeSize); shape.IsGrouped {
+		var groups merkle.DigestUpdate
+		groups.SetGroups(tree.Digests, merkle.DigestUpdate{}, 0, shape.CountLeaves())
+		tree.Groups, saltedLeaves = groups.Digests, groups.Digests
+	}
+	tree.Nodes.Build(seed.DeriveSalt(), shape, saltedLeaves, merkle.DigestUpdate{})
+	tree.Nodes.RootPath = rootPath
 	return tree
 }

@@ -124,8 +124,7 @@ func (o Outcome) String() string {
 
 const (
 	outcomeBits = 4
-	// MaxSummarySize keeps any SentEntry within one answer. A run takes at most
-	// one byte per row, and a phone's packet holds fewer rows than this.
+	// MaxSummarySize exceeds the summary of any transaction in a phone's packet. A run takes at most two bytes per row.
 	MaxSummarySize = 320
 	// digestMarker starts a summary that was replaced by its hash.
 	digestMarker = 1<<outcomeBits - 1
@@ -178,6 +177,18 @@ func (o OutcomeSummary) HasConfirmedRow() bool {
 		}
 	}
 	return len(o) == 0
+}
+
+// countRows returns the number of rows that o describes, if it is a result of SummarizeOutcomes and not empty.
+func (o OutcomeSummary) countRows() (count int) {
+	for reader := wire.NewReader(o); reader.Len() > 0 && reader.Err() == nil; {
+		run := reader.Bounded(MaxRows<<outcomeBits | outcomeEscape)
+		if count += int(run>>outcomeBits) + 1; run%(1<<outcomeBits) == outcomeEscape {
+			count--
+			reader.Uint8()
+		}
+	}
+	return count
 }
 
 // Expand returns one outcome per row. It fails for a transaction of more than

@@ -148,17 +148,19 @@ func (p *Page) ReadFrom(reader *wire.Reader, known []Transaction) {
 		p.Sent = append(p.Sent, readSentEntry(reader, p.Start.Count+uint64(index), known))
 	}
 	for index := range codec.ReadCount(reader, math.MaxInt, 4) {
-		entry := ReceivedEntry{
-			Index: p.Start.Count + uint64(index), Height: reader.Uvarint(),
-			Sender: codec.ReadAccountNumber(reader), Sequence: reader.Uvarint(), Amount: reader.Uvarint(),
-		}
-		switch entry.Sender / MaxAccounts {
-		case 1:
-			entry.Sender, entry.IsPayout = entry.Sender%MaxAccounts, true
-		case 2:
-			entry.Sender %= MaxAccounts
-			reader.Fill(entry.OrderID[:])
-		}
-		p.Received = append(p.Received, entry)
+		p.Received = append(p.Received, readReceivedEntry(reader, p.Start.Count+uint64(index)))
 	}
+}
+
+// readReceivedEntry reads the entry at index of its chain.
+func readReceivedEntry(reader *wire.Reader, index uint64) ReceivedEntry {
+	entry := ReceivedEntry{Index: index, Height: reader.Uvarint(), Sender: codec.ReadAccountNumber(reader), Sequence: reader.Uvarint(), Amount: reader.Uvarint()}
+	switch entry.Sender / MaxAccounts {
+	case 1:
+		entry.Sender, entry.IsPayout = entry.Sender%MaxAccounts, true
+	case 2:
+		entry.Sender %= MaxAccounts
+		reader.Fill(entry.OrderID[:])
+	}
+	return entry
 }

@@ -24,6 +24,8 @@ const (
 	requestSubmission = 0x10
 	requestHasViewKey = 0x20
 	requestHasCursor  = 0x40
+	// requestHasSelector means that a PartSelector follows the first byte.
+	requestHasSelector = 0x80
 )
 
 // QueryKind selects what a query returns.
@@ -41,7 +43,14 @@ const (
 	// QueryFind returns the Statement of the account that has the signing key,
 	// for a restored wallet. Query.Account is ignored.
 	QueryFind QueryKind = 4
+	// QueryArrivals is QueryReceived for a wallet that has read End.Count entries. It returns no page if there is no later one, and
+	// may return Arrivals while the height is less than ArrivalsLifetime above End.Height. Those are not encrypted, so
+	// it is not for a carrier.
+	QueryArrivals QueryKind = 5
 )
+
+// ArrivalsLifetime is the number of blocks for which a QueryArrivals may get Arrivals.
+const ArrivalsLifetime = 192
 
 // Query is a request for account data.
 type Query struct {
@@ -117,6 +126,7 @@ type Request struct {
 	Query        *Query     // nil in a submission
 	// UnpackFailure is set if a transaction is left out because its amounts are unknown. It replaces the answer.
 	UnpackFailure *UnpackFailure
+	Selector      PartSelector
 }
 
 // DecodeRequest decodes a request that may be followed by zero padding.
@@ -128,13 +138,17 @@ func DecodeRequestWith(data []byte, source AmountSource) (Request, error) {
 	reader := wire.NewReader(data)
 	flags := reader.Uint8()
 	hasViewKey := flags&requestHasViewKey != 0
-	switch kind := flags &^ requestHasViewKey; {
+	var selector PartSelector
+	if flags&requestHasSelector != 0 {
+		selector = PartSelector(reader.Uvarint())
+	}
+	switch kind := flags &^ (requestHasViewKey | requestHasSelector); {
 	case kind&^requestHasCursor == requestSubmission:
 		if request.Submission.HasViewKey = hasViewKey; kind != requestSubmission {
 			request.Submission.End = readCursor(reader)
 		}
 		request.readSubmitted(reader, data[len(data)-reader.Len():], source)
-	case kind >= byte(QueryBalance) && kind <= byte(QueryFind):
+	case kind >= byte(QueryBalance) && kind <= byte(QueryArrivals):
 		query := &Query{Kind: QueryKind(kind), HasViewKey: hasViewKey}
 		reader.Fill(query.Key[:])
 		query.Account, query.End = codec.ReadAccountNumber(reader), readCursor(reader)
@@ -146,6 +160,7 @@ func DecodeRequestWith(data []byte, source AmountSource) (Request, error) {
 	if err := finishPadded(reader); err != nil {
 		return Request{}, fmt.Errorf("ledger: decode request: %w", err)
 	}
+	request.Selector = selector
 	return request, nil
 }
 

@@ -36,10 +36,10 @@ func (s *Statement) appendFields(buffer []byte) []byte {
 	return s.Path.AppendTo(s.appendHalves(binary.AppendUvarint(buffer, uint64(s.Number))))
 }
 
-func (s *Statement) readFields(reader *wire.Reader) {
+func (s *Statement) readFields(reader *wire.Reader, upperPath []byte) {
 	s.Number = codec.ReadAccountNumber(reader)
 	s.readHalves(reader)
-	s.Path.ReadFrom(reader, MaxAccounts)
+	s.Path.ReadFrom(reader, MaxAccounts, upperPath)
 	s.AccountCount = s.Path.AccountCount
 }
 
@@ -54,7 +54,7 @@ func DecodeStatement(data []byte) (*Statement, error) {
 		statement := &Statement{Height: reader.Uvarint()}
 		reader.Fill(statement.Key[:])
 		reader.Fill(statement.ViewKey[:])
-		statement.readFields(reader)
+		statement.readFields(reader, nil)
 		return statement
 	})
 }
@@ -68,10 +68,21 @@ type AccountProof struct {
 	Path          merkle.SaltedPath
 	// RecentLeaf, unless it is 0, is the index of the RecentEntry that Path proves in place of the account.
 	// Sent.Count is then 1 + the index of that entry, and the accumulators are meaningless.
+	// Only formats 2 to 4 have one.
 	RecentLeaf uint32
+	// Item, unless it is nil, takes the place of PrivateDigest and Path.
+	Item *SentItem `json:",omitempty"`
 }
+
+// IsPartial reports whether the proof shows one entry, and no accumulator. Sent.Count is then at most the chain's length.
+func (p *AccountProof) IsPartial() bool {
+	return p.RecentLeaf != 0 || p.Item != nil && p.Item.AccumulatorNode != nil
+}
+
+// HasAccountLeaf reports whether Path proves the account's leaf.
+func (p *AccountProof) HasAccountLeaf() bool { return p.RecentLeaf == 0 && p.Item == nil }
 
 // Verify reports whether the tree with accountRoot holds the account.
 func (p *AccountProof) Verify(accountRoot chain.Hash) bool {
-	return p.RecentLeaf == 0 && p.Number < p.Path.AccountCount && p.Path.Verify(accountRoot, p.Number, sha256.Sum256(appendLeafPreimage(nil, &p.PrivateDigest, &p.Sent)))
+	return p.HasAccountLeaf() && p.Number < p.Path.AccountCount && p.Path.Verify(accountRoot, p.Number, sha256.Sum256(appendLeafPreimage(nil, &p.PrivateDigest, &p.Sent)))
 }

@@ -63,6 +63,11 @@ func getPageHeight(state *ledgerstate.State, request *ledger.Request) uint64 {
 	switch {
 	case query == nil:
 		return request.Submission.End.Height
+	case query.Kind == ledger.QueryArrivals:
+		if account, _ := state.GetAccount(query.Account); account.Received.Count > query.End.Count {
+			return account.Received.Height
+		}
+		return 0
 	case query.Kind != ledger.QuerySent && query.Kind != ledger.QueryReceived:
 		return 0
 	case query.End.Count > 0:

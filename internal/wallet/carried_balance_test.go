@@ -14,7 +14,7 @@ import (
 
 func TestCarriedCheckGivesANewBalanceAfterAnUnfinishedOne(t *testing.T) {
 	runShop(t, 0, func(s *testShop) {
-		const paymentCount = 24 // A page ends after 16 blocks.
+		const paymentCount = 12 // The page beside a statement holds fewer, and the next one the rest.
 		owner, output := openSession(s.t, buildPhoneConfig(s.Network, 2), true), ledger.Output{Recipient: 2, Amount: 1}
 		carryQuery := func(code string) ScanResult {
 			id := must(s.seller.Carry(code)).Carried.ID

@@ -63,6 +63,15 @@ var GetAllocation = sync.OnceValue(func() ledger.Allocation {
 	return allocation
 })
 
+// BuildAllocation returns GetAllocation, cut or extended to accountCount. Nobody has the key of an added account.
+func BuildAllocation(accountCount int) ledger.Allocation {
+	allocation := slices.Clone(GetAllocation()[:min(accountCount, AccountCount)])
+	for account := len(allocation); account < accountCount; account++ {
+		allocation = append(allocation, ledger.OpeningAccount{Key: GetAccountSeed(uint32(account)), Balance: OpeningBalance})
+	}
+	return allocation
+}
+
 // Validator is one mix with its phone link.
 type Validator struct {
 	Mixer          *mix.Mixer
@@ -115,6 +124,7 @@ type Network struct {
 	t           *testing.T
 	Chain       *chaintest.Network
 	GenesisFile []byte
+	allocation  ledger.Allocation
 	State       *ledgerstate.State
 
 	downlinkMutex sync.Mutex
@@ -159,17 +169,23 @@ func RunLayers(t *testing.T, sizes [chain.LayerCount]int, adjust func(*chain.Par
 // RunSerially is RunLayers for a test that must not run in parallel with others.
 func RunSerially(t *testing.T, sizes [chain.LayerCount]int, adjust func(*chain.Parameters), test func(*testing.T, *Network)) {
 	t.Helper()
-	runInFormat(t, chain.GenesisFormat, sizes, adjust, test)
+	runInFormat(t, chain.GenesisFormat, AccountCount, sizes, adjust, test)
 }
 
 // RunInFormat4 is Run with one entry, on a chain that admits the transactions of earlier releases until UpgradeFormat.
 func RunInFormat4(t *testing.T, adjust func(*chain.Parameters), test func(*testing.T, *Network)) {
 	t.Helper()
 	t.Parallel()
-	runInFormat(t, chain.Format4, [chain.LayerCount]int{1, 1, 1}, adjust, test)
+	runInFormat(t, chain.Format4, AccountCount, [chain.LayerCount]int{1, 1, 1}, adjust, test)
 }
 
-func runInFormat(t *testing.T, format chain.Format, sizes [chain.LayerCount]int, adjust func(*chain.Parameters), test func(*testing.T, *Network)) {
+// RunSeriallyWithAccounts is RunSerially with one validator in each layer and accountCount accounts.
+func RunSeriallyWithAccounts(t *testing.T, accountCount int, adjust func(*chain.Parameters), test func(*testing.T, *Network)) {
+	t.Helper()
+	runInFormat(t, chain.GenesisFormat, accountCount, [chain.LayerCount]int{1, 1, 1}, adjust, test)
+}
+
+func runInFormat(t *testing.T, format chain.Format, accountCount int, sizes [chain.LayerCount]int, adjust func(*chain.Parameters), test func(*testing.T, *Network)) {
 	t.Helper()
 	GetIssuer()
 	synctest.Test(t, func(t *testing.T) {
@@ -178,7 +194,7 @@ func runInFormat(t *testing.T, format chain.Format, sizes [chain.LayerCount]int,
 		if adjust != nil {
 			adjust(&parameters)
 		}
-		n := newNetwork(t, format, sizes, parameters)
+		n := newNetwork(t, format, BuildAllocation(accountCount), sizes, parameters)
 		defer n.stop()
 		test(t, n)
 	})
@@ -199,16 +215,16 @@ func DisableLoops(parameters *chain.Parameters) { parameters.PhoneLoopInterval =
 
 func formatValidatorAddress(id int) string { return fmt.Sprintf("10.0.0.%d:7400", id+1) }
 
-func newNetwork(t *testing.T, format chain.Format, sizes [chain.LayerCount]int, parameters chain.Parameters) *Network {
+func newNetwork(t *testing.T, format chain.Format, allocation ledger.Allocation, sizes [chain.LayerCount]int, parameters chain.Parameters) *Network {
 	var layers []uint8
 	for index, size := range sizes {
 		layers = append(layers, slices.Repeat([]uint8{uint8(index + 1)}, size)...)
 	}
 	n := &Network{
-		t: t, Chain: chaintest.NewNetwork(t, len(layers), parameters), sockets: make(map[netip.AddrPort]*Socket),
+		t: t, allocation: allocation, Chain: chaintest.NewNetwork(t, len(layers), parameters), sockets: make(map[netip.AddrPort]*Socket),
 	}
 	genesis := &chain.Genesis{
-		Format: format, Time: n.Chain.Genesis.Time, Parameters: parameters, AccountRoot: GetAllocation().ComputeRoot(),
+		Format: format, Time: n.Chain.Genesis.Time, Parameters: parameters, AccountRoot: allocation.ComputeRoot(),
 		Roles: chain.Roles{TokenAuthority: chain.Key(Authority[32:]), Approvers: ListApproverKeys()}, Members: slices.Clone(n.Chain.Genesis.Members),
 	}
 	for id := range genesis.Members {
@@ -219,7 +235,7 @@ func newNetwork(t *testing.T, format chain.Format, sizes [chain.LayerCount]int, 
 	var err error
 	n.GenesisFile, err = genesis.Encode()
 	n.Require(err)
-	n.State, err = ledgerstate.NewState(genesis, GetAllocation())
+	n.State, err = ledgerstate.NewState(genesis, allocation)
 	n.Require(err)
 	n.Chain.Genesis, n.Chain.Directory, n.Chain.Proof.Header = genesis, genesis.Directory(), genesis.Header()
 	for _, member := range genesis.Members {
@@ -457,7 +473,7 @@ func (n *Network) UpgradeFormat() {
 // RollBackToGenesis discards every block, so that the next ones form a second chain.
 func (n *Network) RollBackToGenesis() {
 	genesis := n.Chain.Genesis
-	state, err := ledgerstate.NewState(genesis, GetAllocation())
+	state, err := ledgerstate.NewState(genesis, n.allocation)
 	n.Require(err)
 	n.Update(func() {
 		n.State, n.Blocks, n.Pool = state, nil, ledgerstate.Pool{}

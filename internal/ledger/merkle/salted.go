@@ -1,7 +1,8 @@
-// Package merkle implements the Merkle tree over accounts.
+// Package merkle implements the Merkle trees over accounts and over the outcomes of one block.
 package merkle
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"math/bits"
 	"slices"
@@ -39,16 +40,49 @@ const (
 // Salt is the public parameter of one tree.
 type Salt = [sha256batch.SaltSize]byte
 
-// Shape counts a tree's leaves: first those of accounts, then extra ones. The root commits to both counts.
-type Shape struct{ AccountCount, ExtraCount uint32 }
+// Shape describes an account tree. The root commits to every field.
+type Shape struct {
+	// The leaves are those of accounts, and then extra ones.
+	AccountCount, ExtraCount uint32
+	// IsGrouped is set if the salted tree is over the digests of groups of groupSize leaves.
+	IsGrouped bool
+	// RootDepth is the depth of the tree's root node in the ItemTree, or 0 if the block has none.
+	RootDepth uint8
+}
 
-func (s Shape) countLeaves() uint32 { return s.AccountCount + s.ExtraCount }
+// CountLeaves returns the number of leaves.
+func (s Shape) CountLeaves() uint32 { return s.AccountCount + s.ExtraCount }
 
-// SaltedTree is a binary Merkle tree over digests. A node with no leaf below it is all zero.
-type SaltedTree struct {
-	salt   Salt
-	shape  Shape
-	levels [][]byte // from the leaves up, each with an even number of nodes
+// getSaltedIndex returns the index of the salted leaf node above the leaf at index.
+func (s Shape) getSaltedIndex(index uint32) uint32 {
+	if s.IsGrouped {
+		return index / groupSize
+	}
+	return index
+}
+
+func (s Shape) countSaltedLeaves() uint32 {
+	if s.IsGrouped {
+		return (s.CountLeaves() + groupSize - 1) / groupSize
+	}
+	return s.CountLeaves()
+}
+
+// computePathSize returns the size of the siblings of a whole path.
+func (s Shape) computePathSize() int {
+	size := (ComputeDepth(s.countSaltedLeaves()) + int(s.RootDepth)) * NodeSize
+	if s.IsGrouped {
+		size += groupPathSize
+	}
+	return size
+}
+
+// packOptions returns IsGrouped and RootDepth as one value, which is 0 before format 5.
+func (s Shape) packOptions() uint8 {
+	if s.IsGrouped {
+		return s.RootDepth<<1 | 1
+	}
+	return s.RootDepth << 1
 }
 
 // DigestUpdate replaces or appends the digests at Indexes, which ascend.
@@ -65,102 +99,188 @@ func (u DigestUpdate) Apply(digests []byte, firstIndex uint32) {
 	}
 }
 
-// computePosition numbers the nodes like a binary heap. Position 0 is that of the root.
-func computePosition(depth, level int, index uint32) uint32 { return 1<<(depth-level) + index }
+// nodeLevels holds a tree's nodes from the leaves up. Each level has an even number of nodes, and at least two.
+type nodeLevels [][]byte
 
-// Build overwrites t, whose memory it reuses, with the tree over digests after update. It changes neither.
-func (t *SaltedTree) Build(salt Salt, shape Shape, digests []byte, update DigestUpdate) {
-	leafCount := shape.countLeaves()
-	depth := ComputeDepth(leafCount)
-	t.salt, t.shape, t.levels = salt, shape, slices.Grow(t.levels[:0], depth+1)[:depth+1]
-	for level := range t.levels {
-		nodeCount := int(leafCount+1<<level-1) >> level
-		size := max(nodeCount+nodeCount%2, 2) * NodeSize
-		if cap(t.levels[level]) < size {
-			t.levels[level] = make([]byte, size, size+size/16) // The number of extra leaves varies.
-		}
-		nodes := t.levels[level][:size]
-		clear(nodes[nodeCount*NodeSize:])
-		t.levels[level] = nodes
-		parallel.RunRanges(nodeCount, 4*MinParallelHashes, func(start, end int) {
-			if level > 0 {
-				position := computePosition(depth, level, uint32(start))
-				sha256batch.HashTweaked(nodes[start*NodeSize:], &t.salt, position, t.levels[level-1][2*start*NodeSize:2*end*NodeSize])
-				return
-			}
-			var buffer [chunkLeaves * DigestSize]byte
-			for ; start < end; start += chunkLeaves {
-				chunk := buffer[:min(end-start, chunkLeaves)*DigestSize]
-				copy(chunk, digests[min(start*DigestSize, len(digests)):])
-				update.Apply(chunk, uint32(start))
-				sha256batch.HashTweaked(nodes[start*NodeSize:], &t.salt, computePosition(depth, 0, uint32(start)), chunk)
-			}
-		})
+// resetLevel makes room for nodeCount nodes at level, reusing memory, and returns the level.
+func (l nodeLevels) resetLevel(level, nodeCount int) []byte {
+	size := max(nodeCount+nodeCount%2, 2) * NodeSize
+	if cap(l[level]) < size {
+		l[level] = make([]byte, size, size+size/16) // The number of leaves varies.
 	}
+	l[level] = l[level][:size]
+	clear(l[level][nodeCount*NodeSize:])
+	return l[level]
 }
 
-// hashSaltedRoot binds the shape, which fixes the length of every path.
-func hashSaltedRoot(salt *Salt, shape Shape, top []byte) (root chain.Hash) {
-	var input [DigestSize]byte
-	binary.BigEndian.PutUint32(input[copy(input[:], top[:NodeSize]):], shape.AccountCount)
-	binary.BigEndian.PutUint32(input[NodeSize+4:], shape.ExtraCount)
-	sha256batch.HashTweaked(root[copy(root[:], salt[:rootSaltSize]):], salt, 0, input[:])
+// appendSiblings appends the siblings of the node at index of the lowest level, from there up.
+func (l nodeLevels) appendSiblings(buffer []byte, index uint32) []byte {
+	for level, nodes := range l[:len(l)-1] {
+		buffer = append(buffer, nodes[(index>>level^1)*NodeSize:][:NodeSize]...)
+	}
+	return buffer
+}
+
+// hashNodes writes one node for each input to nodes. firstPosition is that of the first.
+func hashNodes(nodes []byte, salt *Salt, firstPosition uint32, inputs []byte) {
+	parallel.RunRanges(len(inputs)/DigestSize, 4*MinParallelHashes, func(start, end int) {
+		sha256batch.HashTweaked(nodes[start*NodeSize:], salt, firstPosition+uint32(start), inputs[start*DigestSize:end*DigestSize])
+	})
+}
+
+type node = [NodeSize]byte
+
+func hashNode(salt *Salt, position uint32, input []byte) (result node) {
+	sha256batch.HashTweaked(result[:], salt, position, input)
+	return result
+}
+
+// foldSiblings returns the ancestor that siblings lead to from current. Positions are those of a binary heap, plus base.
+func foldSiblings(salt *Salt, base, position uint32, current node, siblings []byte) node {
+	for sibling := range slices.Chunk(siblings, NodeSize) {
+		var pair [2 * NodeSize]byte
+		offset := position & 1 * NodeSize
+		copy(pair[offset:], current[:])
+		copy(pair[NodeSize-offset:], sibling)
+		position /= 2
+		current = hashNode(salt, base+position, pair[:])
+	}
+	return current
+}
+
+// SaltTail is the part of a salt that the root lacks.
+type SaltTail = [sha256batch.SaltSize - rootSaltSize]byte
+
+// JoinSalt returns the salt of the tree with root.
+func JoinSalt(root chain.Hash, tail SaltTail) (salt Salt) {
+	copy(salt[copy(salt[:], root[:rootSaltSize]):], tail[:])
+	return salt
+}
+
+func joinRoot(salt *Salt, top node) (root chain.Hash) {
+	copy(root[copy(root[:], salt[:rootSaltSize]):], top[:])
 	return root
 }
 
+// SaltedTree is a binary Merkle tree over digests. A node with no leaf below it is all zero.
+type SaltedTree struct {
+	salt   Salt
+	shape  Shape
+	levels nodeLevels
+	// RootPath holds the Shape.RootDepth siblings of the root node in the block's ItemTree, from there up.
+	RootPath []byte
+}
+
+// Build overwrites t, whose memory it reuses, with the tree over digests after update. It changes neither. If
+// shape.IsGrouped, they are those of the groups. The caller sets RootPath.
+func (t *SaltedTree) Build(salt Salt, shape Shape, digests []byte, update DigestUpdate) {
+	leafCount := int(shape.countSaltedLeaves())
+	depth := ComputeDepth(uint32(leafCount))
+	t.salt, t.shape, t.levels, t.RootPath = salt, shape, slices.Grow(t.levels[:0], depth+1)[:depth+1], nil
+	leaves := t.levels.resetLevel(0, leafCount)
+	parallel.RunRanges(leafCount, 4*MinParallelHashes, func(start, end int) {
+		var buffer [chunkLeaves * DigestSize]byte
+		for ; start < end; start += chunkLeaves {
+			chunk := buffer[:min(end-start, chunkLeaves)*DigestSize]
+			copy(chunk, digests[min(start*DigestSize, len(digests)):])
+			update.Apply(chunk, uint32(start))
+			sha256batch.HashTweaked(leaves[start*NodeSize:], &t.salt, uint32(1<<depth+start), chunk)
+		}
+	})
+	for level := 1; level <= depth; level++ {
+		children := t.levels[level-1]
+		hashNodes(t.levels.resetLevel(level, len(children)/DigestSize), &t.salt, 1<<(depth-level), children)
+	}
+}
+
+// GetShape returns the argument of Build.
+func (t *SaltedTree) GetShape() Shape { return t.shape }
+
+// hashRootNode binds the shape, which fixes the length of every path. Its position is 0.
+func hashRootNode(salt *Salt, shape Shape, top node) node {
+	var input [DigestSize]byte
+	binary.BigEndian.PutUint32(input[copy(input[:], top[:]):], shape.AccountCount)
+	binary.BigEndian.PutUint32(input[NodeSize+4:], shape.ExtraCount)
+	input[NodeSize+8] = shape.packOptions()
+	return hashNode(salt, 0, input[:])
+}
+
+// hashSaltedRoot returns the root above top, the highest node of an account tree.
+func hashSaltedRoot(salt *Salt, shape Shape, top node, rootPath []byte) chain.Hash {
+	return joinRoot(salt, foldSiblings(salt, itemPositionBase, 2<<shape.RootDepth-1, hashRootNode(salt, shape, top), rootPath))
+}
+
+func (t *SaltedTree) getTop() node { return node(t.levels[len(t.levels)-1]) }
+
 // ComputeRoot returns the value of Header.AccountRoot.
 func (t *SaltedTree) ComputeRoot() chain.Hash {
-	return hashSaltedRoot(&t.salt, t.shape, t.levels[len(t.levels)-1])
+	return hashSaltedRoot(&t.salt, t.shape, t.getTop(), t.RootPath)
 }
 
 // SaltedPath proves one leaf of a SaltedTree.
 type SaltedPath struct {
 	Shape
-	SaltTail [sha256batch.SaltSize - rootSaltSize]byte
+	SaltTail SaltTail
 	Siblings []byte // concatenated, from the leaf up
 }
 
-// BuildPath returns the path of the leaf at index.
-func (t *SaltedTree) BuildPath(index uint32) SaltedPath {
-	depth := len(t.levels) - 1
-	path := SaltedPath{Shape: t.shape, Siblings: make([]byte, 0, depth*NodeSize)}
-	copy(path.SaltTail[:], t.salt[rootSaltSize:])
-	for level, nodes := range t.levels[:depth] {
-		path.Siblings = append(path.Siblings, nodes[(index>>level^1)*NodeSize:][:NodeSize]...)
+// BuildPath returns the path of the leaf at index. digests after update are the leaves; only a grouped tree reads them.
+func (t *SaltedTree) BuildPath(index uint32, digests []byte, update DigestUpdate) SaltedPath {
+	path := SaltedPath{Shape: t.shape, SaltTail: SaltTail(t.salt[rootSaltSize:]), Siblings: make([]byte, 0, t.shape.computePathSize())}
+	if t.shape.IsGrouped {
+		path.Siblings = appendGroupPath(path.Siblings, index, digests, update)
 	}
+	path.Siblings = append(t.levels.appendSiblings(path.Siblings, t.shape.getSaltedIndex(index)), t.RootPath...)
 	return path
 }
 
 // Verify reports whether the tree with root has digest at index.
 func (p *SaltedPath) Verify(root chain.Hash, index uint32, digest chain.Hash) bool {
-	depth := ComputeDepth(p.countLeaves())
-	if index >= p.countLeaves() || len(p.Siblings) != depth*NodeSize {
+	if index >= p.CountLeaves() || !p.IsWhole() {
 		return false
 	}
-	var salt Salt
-	var node [NodeSize]byte
-	copy(salt[copy(salt[:], root[:rootSaltSize]):], p.SaltTail[:])
-	sha256batch.HashTweaked(node[:], &salt, computePosition(depth, 0, index), digest[:])
-	for level := range depth {
-		var pair [2 * NodeSize]byte
-		offset := index >> level & 1 * NodeSize
-		copy(pair[offset:], node[:])
-		copy(pair[NodeSize-offset:], p.Siblings[level*NodeSize:][:NodeSize])
-		sha256batch.HashTweaked(node[:], &salt, computePosition(depth, level+1, index>>(level+1)), pair[:])
+	siblings := p.Siblings
+	if p.IsGrouped {
+		for level := range groupDepth {
+			var pair [2 * DigestSize]byte
+			offset := index >> level & 1 * DigestSize
+			copy(pair[offset:], digest[:])
+			copy(pair[DigestSize-offset:], siblings[:DigestSize])
+			digest, siblings = sha256.Sum256(pair[:]), siblings[DigestSize:]
+		}
 	}
-	return hashSaltedRoot(&salt, p.Shape, node[:]) == root
+	salt, depth := JoinSalt(root, p.SaltTail), ComputeDepth(p.countSaltedLeaves())
+	position := 1<<depth + p.getSaltedIndex(index)
+	top := foldSiblings(&salt, 0, position, hashNode(&salt, position, digest[:]), siblings[:depth*NodeSize])
+	return hashSaltedRoot(&salt, p.Shape, top, siblings[depth*NodeSize:]) == root
 }
+
+// IsWhole reports whether the path has all its siblings.
+func (p *SaltedPath) IsWhole() bool { return len(p.Siblings) == p.computePathSize() }
+
+// optionsShift is the position of Shape.packOptions in the varint that holds ExtraCount.
+const optionsShift = 22
 
 // AppendTo appends the binary form.
 func (p *SaltedPath) AppendTo(buffer []byte) []byte {
-	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(p.AccountCount)), uint64(p.ExtraCount))
+	buffer = binary.AppendUvarint(buffer, uint64(p.AccountCount))
+	buffer = binary.AppendUvarint(buffer, uint64(p.packOptions())<<optionsShift|uint64(p.ExtraCount))
 	return append(append(buffer, p.SaltTail[:]...), p.Siblings...)
 }
 
-// ReadFrom inverts AppendTo for a tree of at most maxLeafCount leaves. Siblings aliases the input.
-func (p *SaltedPath) ReadFrom(reader *wire.Reader, maxLeafCount uint32) {
+// ReadFrom inverts AppendTo for a tree of at most maxLeafCount leaves. Siblings may alias the input. Unless upperPath is nil,
+// the path was encoded after RemoveUpperPath, and ReadFrom appends upperPath to it.
+func (p *SaltedPath) ReadFrom(reader *wire.Reader, maxLeafCount uint32, upperPath []byte) {
 	p.AccountCount = uint32(reader.Bounded(uint64(maxLeafCount)))
-	p.ExtraCount = uint32(reader.Bounded(uint64(maxLeafCount - p.AccountCount)))
+	packed := uint32(reader.Bounded((MaxRootDepth+1)<<(optionsShift+1) - 1))
+	p.ExtraCount, p.IsGrouped, p.RootDepth = packed%(1<<optionsShift), packed>>optionsShift&1 == 1, uint8(packed>>(optionsShift+1))
+	if p.CountLeaves() > maxLeafCount {
+		reader.Fail("tree has %d leaves, expected at most %d", p.CountLeaves(), maxLeafCount)
+	}
 	reader.Fill(p.SaltTail[:])
-	p.Siblings = reader.Bytes(ComputeDepth(p.countLeaves()) * NodeSize)
+	if upperPath == nil {
+		p.Siblings = reader.Bytes(p.computePathSize())
+	} else {
+		p.Siblings = slices.Concat(reader.Bytes(p.computePathSize()-p.computeUpperSize()), upperPath)
+	}
 }

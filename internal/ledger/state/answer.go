@@ -2,6 +2,7 @@ package state
 
 import (
 	"math"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 
@@ -21,13 +22,23 @@ const maxSealedConfirmations = 512
 // pageReserve is the room for Confirmation.Omitted and for a second byte of the entry count.
 const pageReserve = 2
 
+const (
+	// minArrivalSize is the least size of a single payment's entry in ledger.Arrivals.
+	minArrivalSize = 14
+	// minNewestPageRoom, beyond ledger.Answer.ComputeSizeBound, lets a statement show an arrival itself.
+	minNewestPageRoom = 48
+)
+
 // reply is an answer under construction.
 type reply struct {
 	request   *ledger.Request
 	statement *ledger.Statement // nil if the request gets no answer
 	// confirmation is set for a submission, and answer for a query.
-	confirmation   *ledger.Confirmation
-	answer         *ledger.Answer
+	confirmation *ledger.Confirmation
+	answer       *ledger.Answer
+	// arrivals takes the place of answer if its entries fit, and otherwise secondPart does, if it is set.
+	arrivals       *ledger.Arrivals
+	secondPart     []byte
 	walk           *walk
 	needsSealedKey bool
 	// isAuthentic is set if the query or a submitted transaction is the account's. minSequence is the lowest sequence
@@ -191,7 +202,12 @@ func (s *State) buildStatements(view *View, replies []reply, size int) (reader *
 		if len(current.request.Sequences) > 0 || query != nil && number < source.getSummary().AccountCount && source.getAccount(number).Key == query.Key {
 			current.statement = source.buildStatement(number)
 		}
-		if current.statement != nil && query == nil && !current.planConfirmation(source, logs, scratch) {
+		if current.statement == nil {
+			continue
+		}
+		if query != nil {
+			current.planAnswer(source, logs, size)
+		} else if !current.planConfirmation(source, logs, scratch) {
 			unproven = append(unproven, current)
 		}
 	}
@@ -206,33 +222,91 @@ func (r *reply) planConfirmation(source stateReader, logs []*sentLog, scratch []
 	if r.confirmation = new(ledger.Confirmation); submission.End.Count > 0 {
 		return false
 	}
-	confirmation := r.confirmation
-	confirmation.Proof, confirmation.Page.Start = r.statement.GetProof(), account.Sent
-	computeRoom := func() int { return cap(scratch) - len(confirmation.AppendTo(scratch, submission.Transactions)) }
-	confirmation.Page = buildRecentPage(logs, r.request, account.Sent, computeRoom()-pageReserve)
+	var closed uint8
 	for index, sequence := range r.request.Sequences {
-		hasSequence := func(entry ledger.SentEntry) bool { return entry.Sequence == sequence }
-		isClosed := !account.Sequences.IsOpen(sequence) || source.getSummary().Format >= chain.Format5 && !submission.Transactions[index].IsCurrent()
-		if isClosed && !slices.ContainsFunc(confirmation.Page.Sent, hasSequence) {
-			confirmation.Omitted |= 1 << index
+		if !account.Sequences.IsOpen(sequence) || source.getSummary().Format >= chain.Format5 && !submission.Transactions[index].IsCurrent() {
+			closed |= 1 << index
 		}
 	}
-	if confirmation.Omitted == 0 {
-		confirmation.Page.Start.Height = 0 // It dates another payment, and only a cursor needs it.
-	}
-	r.needsSealedKey = !submission.HasViewKey && computeRoom() >= len(ledger.SealedViewKey{})
-	if len(confirmation.Page.Sent) == 0 {
-		if leaf := source.findRecentLeaf(r.request); leaf != nil {
-			r.confirmation, r.needsSealedKey = leaf.buildConfirmation(r.request, r.statement.Height), false
+	proof := r.statement.GetProof()
+	room := r.planAccountProof(proof, logs, closed, scratch)
+	omittedCount, hasBalance := bits.OnesCount8(r.confirmation.Omitted), room >= account.ComputePrivateBound()
+	if omittedCount > 0 || !hasBalance {
+		// An item has the balance for an owner that has its view key, which the account's proof may bring.
+		item := source.buildItemConfirmation(logs, r.request, account.Sent, closed, scratch)
+		isAsGood := item != nil && bits.OnesCount8(item.Omitted) == omittedCount && !hasBalance && !r.needsSealedKey && !item.Proof.Item.IsSuperseded
+		if isAsGood || item != nil && (room < 0 || bits.OnesCount8(item.Omitted) < omittedCount) {
+			r.confirmation, r.needsSealedKey = item, false
+		} else if room < 0 {
+			proof.Path.RemoveUpperPath()
+			r.planAccountProof(proof, logs, closed, scratch)
 		}
 	}
-	return slices.ContainsFunc(r.confirmation.Page.Sent, func(entry ledger.SentEntry) bool { return entry.Transaction != nil })
+	r.planSecondPart(source, r.confirmation.Proof.HasAccountLeaf() && !proof.Path.IsWhole())
+	isDisclosed := func(entry ledger.SentEntry) bool { return entry.Transaction != nil }
+	return slices.ContainsFunc(r.confirmation.Page.Sent, isDisclosed)
 }
 
-// planPage starts the answer to a query, and the walk for the page that a request asks for.
+// planAccountProof sets the confirmation that has proof, and returns the room for its private half, which is negative if it does not fit.
+func (r *reply) planAccountProof(proof *ledger.AccountProof, logs []*sentLog, closed uint8, scratch []byte) int {
+	submission := &r.request.Submission
+	confirmation := &ledger.Confirmation{Proof: proof, Page: ledger.Page{Start: r.statement.Sent}}
+	computeRoom := func() int { return cap(scratch) - len(confirmation.AppendTo(scratch, submission.Transactions)) }
+	computeSize := func(entry *ledger.SentEntry) int { return len(entry.AppendTo(scratch, submission.Transactions)) }
+	if page := buildRecentPage(logs, r.request, computeRoom()-pageReserve, computeSize); len(page.Sent) > 0 {
+		confirmation.Page = page
+	}
+	if confirmation.Omitted = findOmitted(r.request, closed, confirmation.Page.Sent); confirmation.Omitted == 0 {
+		confirmation.Page.Start.Height = 0 // It dates another payment, and only a cursor needs it.
+	}
+	room := computeRoom()
+	r.confirmation, r.needsSealedKey = confirmation, !submission.HasViewKey && room >= len(ledger.SealedViewKey{})
+	if r.needsSealedKey {
+		return room - len(ledger.SealedViewKey{})
+	}
+	return room
+}
+
+// planSecondPart sets the second part that the request asks for. One of the previous height is useless if this answer is whole.
+func (r *reply) planSecondPart(source stateReader, isFirstPart bool) {
+	if selector := r.request.Selector; selector > ledger.PreviousHeight || selector == ledger.PreviousHeight && isFirstPart {
+		r.secondPart = source.buildSecondPart(selector, r.statement.Number)
+		r.needsSealedKey = r.needsSealedKey && r.secondPart == nil
+	}
+}
+
+// planAnswer starts the answer to a query.
+func (r *reply) planAnswer(source stateReader, logs []*sentLog, size int) {
+	statement, query := r.statement, r.request.Query
+	r.answer, r.needsSealedKey = &ledger.Answer{Height: statement.Height, ViewKey: statement.ViewKey}, !query.HasViewKey
+	if query.End.Count > 0 && (query.Kind == ledger.QuerySent || query.Kind == ledger.QueryReceived) {
+		return
+	}
+	r.answer.Statement = statement
+	room := size - r.answer.ComputeSizeBound(r.needsSealedKey)
+	// A page that is left out costs an offline wallet another pair of codes.
+	if r.answer.IsFirstPart = room < 0 || room < minNewestPageRoom && query.Kind == ledger.QueryReceived; r.answer.IsFirstPart {
+		statement.Path.RemoveUpperPath()
+	}
+	r.planSecondPart(source, r.answer.IsFirstPart)
+
+	isLive := query.Kind == ledger.QueryArrivals && query.End.Height <= statement.Height && statement.Height-query.End.Height < ledger.ArrivalsLifetime
+	if !isLive || room >= minNewestPageRoom || query.End.Count >= statement.Received.Count {
+		return
+	}
+	if arrivals := source.findArrivalsPath(logs, statement.Number, statement.Received); arrivals != nil {
+		maxCount := (size - len(arrivals.AppendTo(nil))) / minArrivalSize
+		if maxCount > 0 && statement.Received.Count-query.End.Count <= uint64(maxCount) {
+			r.arrivals = arrivals
+		}
+	}
+}
+
+// planPage starts the walk for the page that a request asks for.
 func (r *reply) planPage(reader *historyReader, size int) {
 	statement, query := r.statement, r.request.Query
-	if query == nil {
+	switch {
+	case query == nil:
 		if end := r.request.Submission.End; end.Count > 0 {
 			r.walk = &walk{
 				key: ledger.GetSentKey(statement.Number), maxSize: size - 1, submission: r.request, minSequence: r.minSequence,
@@ -240,22 +314,27 @@ func (r *reply) planPage(reader *historyReader, size int) {
 			reader.planWalk(r.walk, statement.Sent, end)
 		}
 		return
-	}
-	r.answer, r.needsSealedKey = &ledger.Answer{Height: statement.Height, ViewKey: statement.ViewKey}, !query.HasViewKey
-	key, head := ledger.GetSentKey(statement.Number), statement.Sent
-	if query.Kind == ledger.QueryReceived {
-		key, head = ledger.GetReceivedKey(statement.Number), statement.Received
-	}
-	hasPage := query.Kind == ledger.QuerySent || query.Kind == ledger.QueryReceived
-	if !hasPage || query.End.Count == 0 {
-		r.answer.Statement = statement
+	case r.arrivals != nil:
+		r.walk = &walk{key: ledger.GetReceivedKey(statement.Number), maxSize: size, knownCount: query.End.Count, hasKnownStart: true}
+		reader.planWalk(r.walk, statement.Received, ledger.Checkpoint{})
 	}
 	room := size - r.answer.ComputeSize(r.needsSealedKey)
-	if room < 0 {
+	switch {
+	case room < 0:
 		r.answer.Statement = nil
-	} else if hasPage {
-		r.walk = &walk{key: key, maxSize: room}
-		reader.planWalk(r.walk, head, query.End)
+	case r.walk != nil || r.secondPart != nil:
+	case query.Kind == ledger.QuerySent:
+		r.walk = &walk{key: ledger.GetSentKey(statement.Number), maxSize: room}
+		if r.answer.Statement == nil && !r.needsSealedKey { // A sealed key is random, and two exits must seal equal bytes.
+			r.walk.maxLongSize = ledger.MaxTailSize
+		}
+		reader.planWalk(r.walk, statement.Sent, query.End)
+	case query.Kind == ledger.QueryReceived:
+		r.walk = &walk{key: ledger.GetReceivedKey(statement.Number), maxSize: room}
+		reader.planWalk(r.walk, statement.Received, query.End)
+	case query.Kind == ledger.QueryArrivals && query.End.Count < statement.Received.Count:
+		r.walk = &walk{key: ledger.GetReceivedKey(statement.Number), maxSize: room, knownCount: query.End.Count}
+		reader.planWalk(r.walk, statement.Received, ledger.Checkpoint{})
 	}
 }
 
@@ -279,16 +358,52 @@ func sealReplies(sealed [][]byte, replies []reply, size int) {
 	}
 }
 
+func (r *reply) sealQueryAnswer(sealedKey *ledger.SealedViewKey, size int) []byte {
+	answer := r.answer
+	switch excess := answer.ComputeSize(sealedKey != nil) - size; {
+	case r.walk != nil && answer.Page == nil && answer.Statement == nil:
+		return nil
+	case excess <= 0:
+		return answer.Seal(sealedKey, size)
+	case answer.Statement != nil || sealedKey != nil || excess > ledger.MaxTailSize:
+		return nil
+	}
+	// The page has one long entry, so every exit builds the same.
+	selector := r.request.Selector
+	if answer.IsFirstPart = true; selector == 0 {
+		return answer.Seal(nil, size+ledger.MaxTailSize)[:size]
+	}
+	answer.Height = selector.GetHeight(answer.Height)
+	if answer.ComputeSize(false) > size+ledger.MaxTailSize {
+		return nil
+	}
+	return padAnswer(ledger.AppendSecondPart(nil, answer.Height, answer.Seal(nil, size+ledger.MaxTailSize)[size:]), size)
+}
+
+// padAnswer returns size bytes, or nil if encoded is longer.
+func padAnswer(encoded []byte, size int) []byte {
+	if len(encoded) > size {
+		return nil
+	}
+	return append(encoded, make([]byte, size-len(encoded))...)
+}
+
 func (r *reply) sealAnswer(sealedKey *ledger.SealedViewKey, size int) []byte {
 	var page *ledger.Page
-	if r.walk != nil {
+	if r.arrivals != nil {
+		r.arrivals.Page.Received = r.walk.listUnknown()
+		if encoded := r.arrivals.AppendTo(nil); len(r.arrivals.Page.Received) > 0 && len(encoded) <= size {
+			return padAnswer(encoded, size)
+		}
+	} else if r.walk != nil {
 		page = r.walk.page
 	}
+	if r.secondPart != nil {
+		return padAnswer(r.secondPart, size)
+	}
 	if r.answer != nil {
-		if r.answer.Page = page; r.walk != nil && page == nil && r.answer.Statement == nil || r.answer.ComputeSize(sealedKey != nil) > size {
-			return nil
-		}
-		return r.answer.Seal(sealedKey, size)
+		r.answer.Page = page
+		return r.sealQueryAnswer(sealedKey, size)
 	}
 	buffer := make([]byte, 0, size)
 	switch confirmation := r.confirmation; {
@@ -296,7 +411,7 @@ func (r *reply) sealAnswer(sealedKey *ledger.SealedViewKey, size int) []byte {
 		if len(confirmation.AppendTo(buffer, r.request.Submission.Transactions)) > size {
 			return nil
 		}
-		if confirmation.SealedKey = sealedKey; confirmation.Proof.RecentLeaf == 0 {
+		if confirmation.SealedKey = sealedKey; confirmation.Proof.HasAccountLeaf() {
 			confirmation.EncryptPrivate(&r.statement.Account)
 		}
 	case page == nil:

@@ -139,7 +139,9 @@ func (e *executor) checkRecipient(number uint32) ledger.Outcome {
 func (e *executor) creditAccount(output ledger.Output) {
 	recipient := e.getAccountAt(e.loadAccount(output.Recipient))
 	recipient.Balance += output.Amount
-	e.recordReceived(recipient, ledger.BuildReceivedEntry(e.summary.Format, e.summary.Height, &e.contents, len(e.outcomes)))
+	entry := ledger.BuildReceivedEntry(e.summary.Format, e.summary.Height, &e.contents, len(e.outcomes))
+	e.noteCredit(output.Recipient, &entry)
+	e.recordReceived(recipient, entry)
 }
 
 // recordDebit adds a redemption or reversal of amount to the received chain of account, from format 3 on.

@@ -214,21 +214,37 @@ func (f *fixture) requireBalances(expected ...uint64) {
 	}
 }
 
-// sealAnswer passes one encoded request, padded as in an onion, through AnswerBatch.
+// sealAnswer returns the answer to one encoded request, with both parts if it has two.
 func (f *fixture) sealAnswer(encoded []byte) []byte {
+	f.t.Helper()
+	answer := f.sealPart(encoded)
+	height, isFirstPart := ledger.ReadFirstPart(answer)
+	if !isFirstPart {
+		return answer
+	}
+	_, tail, isSecondPart := ledger.ReadSecondPart(f.sealPart(ledger.SelectHeight(height).AddTo(encoded)))
+	if !isSecondPart {
+		f.t.Fatalf("the first part at height %d has no second part", height)
+	}
+	return ledger.JoinParts(answer, tail)
+}
+
+// sealPart passes one encoded request, padded as in an onion, through AnswerBatch.
+func (f *fixture) sealPart(encoded []byte) []byte {
 	f.t.Helper()
 	request, err := ledger.DecodeRequest(append(bytes.Clone(encoded), 0, 0, 0))
 	requireNoError(f.t, err)
-	return f.state.AnswerBatch([]ledger.Request{request}, f, testAnswerSize)[0]
+	answer := f.state.AnswerBatch([]ledger.Request{request}, f, testAnswerSize)[0]
+	if answer != nil && len(answer) != testAnswerSize {
+		f.t.Fatalf("answer has %d bytes, expected %d", len(answer), testAnswerSize)
+	}
+	return answer
 }
 
 // fetchAnswer opens the answer to a request and verifies its statement.
 func (f *fixture) fetchAnswer(key ed25519.PrivateKey, encoded []byte) *ledger.Answer {
 	f.t.Helper()
 	sealed := f.sealAnswer(encoded)
-	if len(sealed) != testAnswerSize {
-		f.t.Fatalf("answer has %d bytes, expected %d", len(sealed), testAnswerSize)
-	}
 	answer, err := ledger.OpenAnswer(key, sealed)
 	requireNoError(f.t, err)
 	if answer.Statement != nil && !answer.Statement.Verify(f.state.GetSummary().AccountRoot) {
@@ -261,16 +277,24 @@ func (f *fixture) fetchHistory(key ed25519.PrivateKey, query ledger.Query) (hist
 func (f *fixture) fetchConfirmation(submission ledger.Submission) *ledger.Confirmation {
 	f.t.Helper()
 	data := f.sealAnswer(submission.Encode())
-	if len(data) != testAnswerSize {
-		f.t.Fatalf("answer has %d bytes, expected %d", len(data), testAnswerSize)
-	}
 	contents, _ := submission.Transactions[0].Decode()
 	confirmation, err := ledger.DecodeConfirmation(data, contents.Account, submission.Transactions)
 	requireNoError(f.t, err)
-	if submission.End.Count == 0 && !confirmation.Verify(f.state.GetSummary().AccountRoot) {
+	if submission.End.Count > 0 {
+		return confirmation
+	}
+	confirmation.Proof.ExpandHeight(f.state.GetSummary().Height)
+	if !confirmation.Verify(f.getRoot(confirmation.Proof.Height)) {
 		f.t.Fatalf("confirmation %+v does not match the account root", confirmation)
 	}
 	return confirmation
+}
+
+func (f *fixture) getRoot(height uint64) chain.Hash {
+	if summary := f.state.GetSummary(); height == summary.Height {
+		return summary.AccountRoot
+	}
+	return f.blocks[height-1].AccountRoot
 }
 
 func newSubmission(transactions ...ledger.Transaction) ledger.Submission {

@@ -22,8 +22,8 @@ const (
 	maxChainWalks = 32
 	// maxHintSize exceeds the outcome summary of any transaction in a phone's packet. A longer one is left out if it does not fit.
 	maxHintSize = 256
-	// maxDisclosedSize is the size of a phone's request.
-	maxDisclosedSize = 400
+	// maxDisclosedSize exceeds the size of any transaction that a phone's request can hold in packed form.
+	maxDisclosedSize = 2048
 )
 
 // BlockSource reads committed blocks.
@@ -55,8 +55,14 @@ type walk struct {
 	rank int
 	// firstIndex is the oldest entry that the page may hold.
 	firstIndex uint64
-	segments   []segment // newest first
-	page       *ledger.Page
+	// knownCount is the number of entries that the reader has. The walk need not pass them.
+	knownCount uint64
+	// hasKnownStart is set if the reader also has their accumulator, so that the walk needs no stored one.
+	hasKnownStart bool
+	// maxLongSize, unless it is 0, is the room for a page of one entry, which then has two parts.
+	maxLongSize int
+	segments    []segment // newest first
+	page        *ledger.Page
 }
 
 // historyReader runs the walks of one batch. Walks that wait for the same block
@@ -80,13 +86,16 @@ func newHistoryReader(protocol *chain.Protocol, lastHeight uint64, lastBody, las
 }
 
 // planWalk schedules next for the page that ends at end, or at head, the end of the chain, if end.Count is 0.
-// next.maxSize is the room for the whole page.
+// next.maxSize is the room for the whole page, and next.maxLongSize what a second part adds to it.
 func (r *historyReader) planWalk(next *walk, head, end ledger.Checkpoint) {
 	if next.position = end; end.Count == 0 {
 		next.position = head
 	}
 	// Page.Start encodes no longer than position; the entry count may take one more byte.
 	next.maxSize -= len((&ledger.Page{Start: next.position}).AppendTo(nil, nil)) + 1
+	if next.maxLongSize > 0 {
+		next.maxLongSize += next.maxSize
+	}
 	if head.Count > 0 && end.Count <= head.Count && end.Height <= head.Height && next.maxSize > 0 && r.walkCounts[next.key] < maxChainWalks {
 		next.rank = r.walkCounts[next.key]
 		r.walkCounts[next.key]++
@@ -263,10 +272,25 @@ func (w *walk) consumeSegment(blockSegment segment) bool {
 		if len(blockSegment.sent) > 0 {
 			w.limitRange(&blockSegment.sent[index], blockSegment.start.Count+uint64(index))
 		}
-		w.size += w.computeEntrySize(&blockSegment, index)
+		entrySize := w.computeEntrySize(&blockSegment, index)
+		if w.size == 0 && entrySize <= w.maxLongSize {
+			w.maxSize = max(w.maxSize, entrySize)
+		}
+		w.size += entrySize
 	}
-	isComplete := w.size >= w.maxSize || len(w.segments) >= maxPageReads || w.firstIndex > 0
-	return w.position.Count > 0 && (!isComplete || !blockSegment.start.HasAccumulator)
+	isComplete := w.size >= w.maxSize || len(w.segments) >= maxPageReads || w.firstIndex > 0 || w.position.Count <= w.knownCount
+	return w.position.Count > 0 && (!isComplete || !blockSegment.start.HasAccumulator && !w.hasKnownStart)
+}
+
+// listUnknown returns the received entries from knownCount on, or nil if the walk has not reached the first.
+func (w *walk) listUnknown() (entries []ledger.ReceivedEntry) {
+	if w.position.Count > w.knownCount {
+		return nil
+	}
+	for _, blockSegment := range slices.Backward(w.segments) {
+		entries = append(entries, blockSegment.received...)
+	}
+	return entries[w.knownCount-w.position.Count:]
 }
 
 // limitRange keeps a submission from seeing entries before its own. No submitted transaction can precede an entry whose
@@ -287,10 +311,10 @@ func (w *walk) restrictEntry(entry ledger.SentEntry) ledger.SentEntry {
 	if w.submission != nil {
 		return discloseEntry(w.submission, entry)
 	}
-	if entry.RowsDigest != (chain.Hash{}) && len(entry.AppendTo(nil, nil)) > w.maxSize {
+	if entry.RowsDigest != (chain.Hash{}) && len(entry.AppendTo(nil, nil)) > max(w.maxSize, w.maxLongSize) {
 		entry.Transaction = nil
 	}
-	if !entry.IsFormat1 && len(entry.Outcomes) > maxHintSize && len(entry.AppendTo(nil, nil)) > w.maxSize {
+	if !entry.IsFormat1 && len(entry.Outcomes) > maxHintSize && len(entry.AppendTo(nil, nil)) > max(w.maxSize, w.maxLongSize) {
 		entry.Outcomes = nil
 	}
 	return entry

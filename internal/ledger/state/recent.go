@@ -1,16 +1,12 @@
 package state
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/bilvana/mixledger/internal/crypto/sha256batch"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/merkle"
 )
 
-// These are consensus rules. A confirmation has room for only a few later entries of the sent chain, so
-// the entries of an account with minBusyEntries in one block get leaves for recentBlockCount blocks.
+// In formats 2 to 4, the entries of an account with minBusyEntries in one block get leaves for recentBlockCount blocks.
 const (
 	minBusyEntries   = 4
 	recentBlockCount = 4
@@ -56,39 +52,4 @@ func appendRecentLeaves(update *merkle.DigestUpdate, accountCount uint32, entrie
 		queue.Add((*[32]byte)(update.Digests[start+index*merkle.DigestSize:]), entries[index].AppendTo(buffer[:0]))
 	}
 	queue.Flush()
-}
-
-// recentLeaf is a RecentEntry with its proof.
-type recentLeaf struct {
-	entry ledger.RecentEntry
-	index uint32
-	path  merkle.SaltedPath
-}
-
-// findRecentLeaf returns the leaf of the last submitted sequence number that has one, or nil.
-func (r stateReader) findRecentLeaf(submission *ledger.Request) *recentLeaf {
-	nodes, entries := r.getTree()
-	findEntry := func(height, sequence uint64) (int, bool) {
-		return slices.BinarySearchFunc(entries, submission.Account, func(entry ledger.RecentEntry, account uint32) int {
-			return cmp.Or(cmp.Compare(entry.Account, account), cmp.Compare(entry.Height, height), cmp.Compare(entry.Sequence, sequence))
-		})
-	}
-	for _, sequence := range slices.Backward(submission.Sequences) {
-		for first, _ := findEntry(0, 0); first < len(entries) && entries[first].Account == submission.Account; first, _ = findEntry(entries[first].Height+1, 0) {
-			if offset, found := findEntry(entries[first].Height, sequence); found {
-				index := r.getSummary().AccountCount + uint32(offset)
-				return &recentLeaf{entries[offset], index, nodes.BuildPath(index)}
-			}
-		}
-	}
-	return nil
-}
-
-// buildConfirmation returns the confirmation that proves the leaf's entry alone.
-func (l *recentLeaf) buildConfirmation(submission *ledger.Request, height uint64) *ledger.Confirmation {
-	entry := discloseEntry(submission, ledger.SentEntry{Sequence: l.entry.Sequence, Digest: l.entry.Digest})
-	return &ledger.Confirmation{
-		Proof: &ledger.AccountProof{Height: height, Number: l.entry.Account, RecentLeaf: l.index, Path: l.path},
-		Page:  ledger.Page{Start: ledger.Checkpoint{Count: l.entry.Index, Height: l.entry.Height}, Sent: []ledger.SentEntry{entry}},
-	}
 }

@@ -10,7 +10,7 @@ import (
 // Bounds on the logs that a State keeps, so that answering a submission reads no block. A phone repeats a
 // transaction in its next packet, and later resends are rare.
 const (
-	minSentLogCount   = 1
+	minSentLogCount   = maxItemAge
 	maxSentLogCount   = 30
 	maxSentLogEntries = 100_000
 )
@@ -25,6 +25,7 @@ type sentLog struct {
 	busySenders []int
 	// summaries holds the outcomes of the entries with a rejected row, by index.
 	summaries map[int]ledger.OutcomeSummary
+	outcomes  outcomeTree
 }
 
 type loggedSender struct {
@@ -42,6 +43,8 @@ func newSentLog(height uint64, spare *sentLog) *sentLog {
 	log := &sentLog{height: height}
 	if spare != nil {
 		log.accounts, log.senders.pages, log.entries.pages = spare.accounts[:0], spare.senders.pages, spare.entries.pages
+		log.outcomes.credited = spare.outcomes.credited[:0]
+		log.outcomes.nodes, log.outcomes.sealedBalances = spare.outcomes.nodes, spare.outcomes.sealedBalances[:0]
 	}
 	return log
 }
@@ -84,14 +87,20 @@ func (l *sentLog) getEntry(index int) ledger.SentEntry {
 	return ledger.SentEntry{Sequence: entry.sequence, Digest: entry.digest, Outcomes: l.summaries[index]}
 }
 
+// countEntries returns the number of sent entries and credited accounts.
+func (l *sentLog) countEntries() int { return l.entries.length + len(l.outcomes.credited) }
+
 // appendSentLog returns logs with latest and without those that exceed the bounds, and one of those or nil.
 func appendSentLog(logs []*sentLog, latest *sentLog) (kept []*sentLog, expired *sentLog) {
 	latest.senders.releasePages()
 	latest.entries.releasePages()
-	first, entryCount := len(logs), latest.entries.length
+	if latest.outcomes.countItems() == 0 {
+		latest.outcomes = outcomeTree{}
+	}
+	first, entryCount := len(logs), latest.countEntries()
 	for ; first > 0; first-- {
 		keptCount := len(logs) - first + 1
-		entryCount += logs[first-1].entries.length
+		entryCount += logs[first-1].countEntries()
 		if keptCount >= maxSentLogCount || keptCount >= minSentLogCount && entryCount > maxSentLogEntries {
 			break
 		}
@@ -112,12 +121,25 @@ func discloseEntry(submission *ledger.Request, entry ledger.SentEntry) ledger.Se
 	return entry.Redact()
 }
 
-// buildRecentPage returns the longest page that ends at head, starts with a submitted sequence number, and has
-// at most maxSize bytes of entries. It is empty if logs hold no such page.
-func buildRecentPage(logs []*sentLog, submission *ledger.Request, head ledger.Checkpoint, maxSize int) ledger.Page {
+func hasSequence(entries []ledger.SentEntry, sequence uint64) bool {
+	return slices.ContainsFunc(entries, func(entry ledger.SentEntry) bool { return entry.Sequence == sequence })
+}
+
+// findOmitted returns ledger.Confirmation.Omitted for a page with entries. Bit i of closed is set if transaction i can no longer execute.
+func findOmitted(submission *ledger.Request, closed uint8, entries []ledger.SentEntry) uint8 {
+	for index, sequence := range submission.Sequences {
+		if hasSequence(entries, sequence) {
+			closed &^= 1 << index
+		}
+	}
+	return closed
+}
+
+// buildRecentPage returns the longest page that ends with the account's last entry in logs, starts with a submitted sequence
+// number, and has at most maxSize bytes of entries. It is zero if logs hold no such page.
+func buildRecentPage(logs []*sentLog, submission *ledger.Request, maxSize int, computeSize func(*ledger.SentEntry) int) (page ledger.Page) {
 	var newestFirst []ledger.SentEntry
-	var buffer [128]byte
-	page, entryCount, foundCount := ledger.Page{Start: head}, 0, 0
+	entryCount, foundCount := 0, 0
 	// The page starts at entry firstIndex of firstLog.
 	var firstLog *sentLog
 	var firstIndex int
@@ -126,7 +148,7 @@ func buildRecentPage(logs []*sentLog, submission *ledger.Request, head ledger.Ch
 		_, first, end := log.findEntries(submission.Account)
 		for index := end - 1; index >= first; index-- {
 			entry := discloseEntry(submission, log.getEntry(index))
-			if maxSize -= len(entry.AppendTo(buffer[:0], submission.Submission.Transactions)); maxSize < 0 {
+			if maxSize -= computeSize(&entry); maxSize < 0 {
 				break
 			}
 			if newestFirst = append(newestFirst, entry); slices.Contains(submission.Sequences, entry.Sequence) {

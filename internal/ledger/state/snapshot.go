@@ -12,6 +12,7 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/codec"
+	"github.com/bilvana/mixledger/internal/ledger/merkle"
 	"github.com/bilvana/mixledger/internal/ledger/system"
 )
 
@@ -29,7 +30,9 @@ func (s *State) writeSnapshot(job *snapshotJob, output io.Writer) error {
 	buffer := append([]byte(snapshotMagic), byte(s.summary.Format))
 	buffer = binary.AppendUvarint(append(buffer, s.chainID[:]...), s.summary.Height)
 	file.WriteBytes(s.summary.Supply.AppendTo(buffer))
-	if s.summary.Format != chain.Format1 {
+	if s.summary.Format >= chain.Format5 {
+		file.WriteBytes(wire.AppendSized(append(file.AvailableBuffer(), s.tree.Seed[:]...), s.tree.Nodes.RootPath))
+	} else if s.summary.Format != chain.Format1 {
 		file.WriteBytes(binary.AppendUvarint(append(file.AvailableBuffer(), s.tree.Seed[:]...), uint64(len(s.recent))))
 		for index := range s.recent {
 			file.WriteBytes(s.recent[index].AppendTo(file.AvailableBuffer()))
@@ -118,7 +121,10 @@ func (s *State) readFrom(reader *wire.Reader, genesis *chain.Genesis, maxMemoryB
 	}
 	s.summary.Height, s.summary.Format = reader.Uvarint(), format
 	s.summary.Supply = system.Supply{Opening: reader.Uvarint(), Issued: reader.Uvarint(), Redeemed: reader.Uvarint()}
-	if format != chain.Format1 {
+	if format >= chain.Format5 {
+		reader.Fill(s.tree.Seed[:])
+		s.tree.Nodes.RootPath = merkle.ReadRootPath(reader)
+	} else if format != chain.Format1 {
 		reader.Fill(s.tree.Seed[:])
 		s.recent = ledger.ReadRecentEntries(reader, int(min(ledger.MaxAccounts, maxMemoryBytes/maxLeafMemory)))
 	}

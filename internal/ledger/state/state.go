@@ -37,14 +37,15 @@ type State struct {
 	sentCount, snapshotWork uint64
 
 	// The writer reads the fields below without the mutex.
-	mutex    sync.RWMutex
-	summary  Summary
-	next     blockContext
-	accounts []ledger.Account
-	tree     ledger.AccountTree
-	treeV1   merkle.Tree          // in place of tree while summary.Format is 1
-	recent   []ledger.RecentEntry // by account and index
-	sentLogs []*sentLog           // of the latest blocks, oldest first
+	mutex      sync.RWMutex
+	summary    Summary
+	next       blockContext
+	accounts   []ledger.Account
+	tree       ledger.AccountTree
+	treeV1     merkle.Tree          // in place of tree while summary.Format is 1
+	recent     []ledger.RecentEntry // by account and index
+	upperTrees []upperTree          // oldest first
+	sentLogs   []*sentLog           // of the latest blocks, oldest first
 	// expandedKeys holds the keys of the first maxExpandedKeys accounts.
 	expandedKeys []curve.VerifyKey
 	// keyVersion counts the commits that added or replaced a key, or changed the roles.

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	"github.com/bilvana/mixledger/internal/base/prefetch"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -19,19 +21,20 @@ type treeChange struct {
 
 	seed   ledger.TreeSeed
 	update merkle.DigestUpdate
-	// nodes and recent are valid if isRebuilt.
+	// groups, nodes and recent are valid if isRebuilt.
+	groups merkle.DigestUpdate
 	nodes  merkle.SaltedTree
 	recent []ledger.RecentEntry
 	// isConversion marks the first block after format 1, and the first after format 4.
 	isConversion bool
 
-	levelsV1 []merkle.LevelUpdate
-	links    []byte // here only so that the buffer is reused
+	levelsV1     []merkle.LevelUpdate
+	links, items []byte // here only so that the buffers are reused
 }
 
 func (t *treeChange) isRebuilt() bool { return len(t.update.Indexes) > 0 || t.isConversion }
 
-// buildTree derives the tree and the account root from the accounts, the recent entries and tree.Seed.
+// buildTree derives the tree and the account root from the accounts, the recent entries, tree.Seed and tree.Nodes.RootPath.
 func (s *State) buildTree() {
 	if s.summary.Format == chain.Format1 {
 		s.buildTreeV1()
@@ -40,8 +43,28 @@ func (s *State) buildTree() {
 	var extra merkle.DigestUpdate
 	appendRecentLeaves(&extra, uint32(len(s.accounts)), s.recent)
 	appendOrdersLeaf(&extra, uint32(len(s.accounts)+len(s.recent)), computeOrdersLeaf(s.orders.appendPageDigests(nil)))
-	s.tree = ledger.BuildAccountTree(s.tree.Seed, s.accounts, extra)
+	s.tree = ledger.BuildAccountTree(s.summary.Format, s.tree.Seed, s.accounts, extra.Digests, s.tree.Nodes.RootPath)
 	s.summary.AccountRoot = s.tree.Nodes.ComputeRoot()
+	s.keepUpperTree()
+}
+
+// maxUpperTreeBytes bounds the trees whose second parts a State can still give: 32 with two million accounts, and those of
+// nearly three hours with 60,000.
+const maxUpperTreeBytes = 33 << 20
+
+// maxUpperTrees is a day of blocks.
+const maxUpperTrees = 8640
+
+// upperTree is the top of the account tree from height until the next change.
+type upperTree struct {
+	height uint64
+	nodes  *merkle.UpperTree
+}
+
+func (s *State) keepUpperTree() {
+	nodes := s.tree.Nodes.CopyUpperTree()
+	maxCount := min(maxUpperTreeBytes/nodes.ComputeSize(), maxUpperTrees)
+	s.upperTrees = append(slices.Delete(s.upperTrees, 0, max(len(s.upperTrees)+1-maxCount, 0)), upperTree{s.summary.Height, nodes})
 }
 
 // startTreeChange runs before the block's transactions.
@@ -130,7 +153,7 @@ func (e *executor) finishAccounts() {
 }
 
 func (e *executor) rebuildTree() {
-	change, parent := &e.tree, e.state.tree.Digests
+	change := &e.tree
 	if !change.isRebuilt() {
 		return
 	}
@@ -139,13 +162,41 @@ func (e *executor) rebuildTree() {
 	if ordersLeaf != (chain.Hash{}) {
 		freeLeafCount = max(freeLeafCount-1, 0)
 	}
-	change.recent = listRecentEntries(change.recent, e.state.recent, e.sentLog, freeLeafCount)
+	if change.recent = change.recent[:0]; e.summary.Format < chain.Format5 {
+		change.recent = listRecentEntries(change.recent, e.state.recent, e.sentLog, freeLeafCount)
+	}
 	appendRecentLeaves(&change.update, accountCount, change.recent)
 	appendOrdersLeaf(&change.update, accountCount+uint32(len(change.recent)), ordersLeaf)
 	change.seed = change.seed.Advance(change.update.Digests)
-	shape := merkle.Shape{AccountCount: accountCount, ExtraCount: uint32(len(change.update.Indexes) - changedCount)}
-	change.nodes.Build(change.seed.DeriveSalt(), shape, parent, change.update)
+	var items []byte
+	if e.summary.Format >= chain.Format5 {
+		items = e.computeItems()
+	}
+	shape := ledger.NewTreeShape(e.summary.Format, int(accountCount), len(change.update.Indexes)-changedCount)
+	_, shape.RootDepth = merkle.ComputeItemLayout(len(items) / merkle.ItemSize)
+	digests, update := limitDigests(e.state.tree.Digests, shape), change.update
+	if groups := e.state.tree.Groups; shape.IsGrouped {
+		change.groups.SetGroups(digests, update, uint32(len(groups)/merkle.DigestSize), shape.CountLeaves())
+		digests, update = groups, change.groups
+	}
+	if change.nodes.Build(change.seed.DeriveSalt(), shape, digests, update); len(items) > 0 {
+		e.sentLog.outcomes.nodes.Build(items, &change.nodes)
+	}
 	e.summary.AccountRoot = change.nodes.ComputeRoot()
+}
+
+// limitDigests returns digests without the leaves that a tree of shape no longer has.
+func limitDigests(digests []byte, shape merkle.Shape) []byte {
+	return digests[:min(len(digests), int(shape.CountLeaves())*merkle.DigestSize)]
+}
+
+// applyUpdate returns digests after update, which has each digest that it appends.
+func applyUpdate(digests []byte, update merkle.DigestUpdate) []byte {
+	if count := len(update.Indexes); count > 0 {
+		digests = append(digests, make([]byte, max(int(update.Indexes[count-1]+1)*merkle.DigestSize-len(digests), 0))...)
+	}
+	update.Apply(digests, 0)
+	return digests
 }
 
 // appendOrdersLeaf adds the last leaf of the tree, unless no account has an order record.
@@ -164,9 +215,12 @@ func (s *State) commitTree(changes *changeSet) {
 	}
 	s.sentLogs, changes.sentLog = appendSentLog(s.sentLogs, changes.sentLog)
 	if change.isRebuilt() {
-		s.tree.Digests = append(s.tree.Digests, make([]byte, len(s.accounts)*merkle.DigestSize-len(s.tree.Digests))...)
-		change.update.Apply(s.tree.Digests, 0)
+		shape := change.nodes.GetShape()
+		if s.tree.Digests = applyUpdate(limitDigests(s.tree.Digests, shape), change.update); shape.IsGrouped {
+			s.tree.Groups = applyUpdate(s.tree.Groups, change.groups)
+		}
 		s.recent, change.recent = change.recent, s.recent
 		s.treeV1, s.tree.Seed, s.tree.Nodes, change.nodes = nil, change.seed, change.nodes, s.tree.Nodes
+		s.keepUpperTree()
 	}
 }

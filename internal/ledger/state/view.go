@@ -2,6 +2,7 @@ package state
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -64,17 +65,31 @@ func (r stateReader) buildStatement(number uint32) *ledger.Statement {
 	if number >= summary.AccountCount || summary.Format == chain.Format1 {
 		return nil
 	}
-	nodes, _ := r.getTree()
 	return &ledger.Statement{
-		Height: summary.Height, Number: number, AccountCount: summary.AccountCount, Account: *r.getAccount(number), Path: nodes.BuildPath(number),
+		Height: summary.Height, Number: number, AccountCount: summary.AccountCount, Account: *r.getAccount(number), Path: r.buildPath(number),
 	}
 }
 
-func (r stateReader) getTree() (*merkle.SaltedTree, []ledger.RecentEntry) {
+func (r stateReader) buildPath(number uint32) merkle.SaltedPath {
+	tree := &r.state.tree
 	if r.pending != nil && r.pending.changes.tree.isRebuilt() {
-		return &r.pending.changes.tree.nodes, r.pending.changes.tree.recent
+		change := &r.pending.changes.tree
+		return change.nodes.BuildPath(number, limitDigests(tree.Digests, change.nodes.GetShape()), change.update)
 	}
-	return &r.state.tree.Nodes, r.state.recent
+	return tree.Nodes.BuildPath(number, tree.Digests, merkle.DigestUpdate{})
+}
+
+// buildSecondPart returns the unpadded second part that selector names for an account, or nil if that tree is no longer kept.
+func (r stateReader) buildSecondPart(selector ledger.PartSelector, account uint32) []byte {
+	height := selector.GetHeight(r.getSummary().Height)
+	kept := r.state.upperTrees
+	laterIndex := sort.Search(len(kept), func(index int) bool { return kept[index].height > height })
+	if laterIndex > 0 && height <= r.state.summary.Height {
+		if upperPath, hasAccount := kept[laterIndex-1].nodes.BuildPath(account); hasAccount {
+			return ledger.AppendSecondPart(nil, height, upperPath)
+		}
+	}
+	return nil
 }
 
 // listSentLogs returns the logs of the latest blocks, oldest first.

@@ -36,6 +36,13 @@ func (c *Connection) RecordQueryProgress(number uint64) {
 	c.schedule.guard.selector.RecordProgress(number)
 }
 
+// RecordQueryPart notes that the guard has sent one of the two parts of an answer or, unless isValid, an answer that does not verify.
+func (c *Connection) RecordQueryPart(isValid bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.schedule.guard.selector.RecordPart(isValid)
+}
+
 // ResetGuard returns to the first guard. Call it when the wallet has no query for the request with number.
 func (c *Connection) ResetGuard(number uint64) {
 	c.mutex.Lock()

@@ -6,13 +6,14 @@ import (
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
-// maxInferenceHashes bounds the search of extendPage, and maxExpiryHashes that of skipExpired.
+// maxInferenceHashes bounds the search of inferEntries, and maxExpiryHashes that of skipExpired.
 const maxInferenceHashes, maxExpiryHashes = 4096, 1 << 16
 
 // entrySearch looks for the order and the outcomes of own transactions that give a proven accumulator.
 type entrySearch struct {
 	book            *Book
-	end             ledger.Checkpoint
+	endCount        uint64
+	isEnd           func(ledger.Checkpoint) bool
 	entries         []ledger.SentEntry
 	transactions    []*Transaction // nil while in entries
 	candidates      [][]ledger.SentEntry
@@ -25,21 +26,39 @@ func (b *Book) extendPage(page ledger.Page, window *ledger.SequenceWindow) ledge
 	if page.Start.Count <= b.Base.Count {
 		return page
 	}
+	entries, isFound := b.inferEntries(&page, window, func(end ledger.Checkpoint) bool { return end.Accumulator == page.Start.Accumulator })
+	if !isFound {
+		return page
+	}
+	return ledger.Page{Start: b.Base, Sent: slices.Concat(entries, page.Sent)}
+}
+
+// InferStart returns page, which ends after Base and lacks its accumulator, as one from Base on whose end matchesEnd accepts. It
+// reports false unless the entries in between are all the Book's own.
+func (b *Book) InferStart(page ledger.Page, matchesEnd func(ledger.Checkpoint) bool) (ledger.Page, bool) {
+	if page.Start.Count < b.Base.Count {
+		page = ledger.Page{Start: b.Base, Sent: page.Sent[b.Base.Count-page.Start.Count:]}
+	}
+	entries, isFound := b.inferEntries(&page, nil, func(start ledger.Checkpoint) bool {
+		return matchesEnd((&ledger.Page{Start: start, Sent: page.Sent}).ComputeEnd())
+	})
+	return ledger.Page{Start: b.Base, Sent: slices.Concat(entries, page.Sent)}, isFound
+}
+
+// inferEntries returns the own entries from Base to the start of page that lead to a position which isEnd accepts.
+func (b *Book) inferEntries(page *ledger.Page, window *ledger.SequenceWindow, isEnd func(ledger.Checkpoint) bool) ([]ledger.SentEntry, bool) {
 	transactions := slices.DeleteFunc(slices.Clone(b.Transactions), func(transaction *Transaction) bool {
-		return transaction.isInPage(&page) || !transaction.mayBeClosed(window)
+		return transaction.isInPage(page) || !transaction.mayBeClosed(window)
 	})
 	count := page.Start.Count - b.Base.Count
 	if count > uint64(len(transactions)+len(b.Settled)) {
-		return page
+		return nil, false
 	}
 	search := entrySearch{
-		book: b, end: page.Start, entries: make([]ledger.SentEntry, count), transactions: transactions,
+		book: b, endCount: page.Start.Count, isEnd: isEnd, entries: make([]ledger.SentEntry, count), transactions: transactions,
 		candidates: make([][]ledger.SentEntry, len(transactions)), remainingHashes: maxInferenceHashes + int(count),
 	}
-	if !search.continueFrom(b.Base) && !search.skipExpired() {
-		return page
-	}
-	return ledger.Page{Start: b.Base, Sent: slices.Concat(search.entries, page.Sent)}
+	return search.entries, search.continueFrom(b.Base) || search.skipExpired()
 }
 
 // skipExpired tries the likely order without one transaction that later ones may have moved out of the window, oldest
@@ -67,8 +86,8 @@ func (s *entrySearch) tryEntry(position ledger.Checkpoint, entry ledger.SentEntr
 }
 
 func (s *entrySearch) continueFrom(position ledger.Checkpoint) bool {
-	if position.Count == s.end.Count {
-		return position.Accumulator == s.end.Accumulator
+	if position.Count == s.endCount {
+		return s.isEnd(position)
 	}
 	if index, found := s.book.findSettled(position.Count); found {
 		settled := s.book.Settled[index]

@@ -23,10 +23,12 @@ type Proof struct {
 	End  ledger.Checkpoint
 	// Window is the account's at End, or nil if the proof does not disclose it.
 	Window *ledger.SequenceWindow
-	// IsPartial marks the proof of a ledger.RecentEntry, whose End is not that of the history.
+	// IsPartial marks the proof of one entry. End then has no accumulator, and the history may be longer.
 	IsPartial bool
 	// IsNew is set if End is that of the answer to a request of this session, and not that of a scan.
 	IsNew bool
+	// CheckedOrderEnd exceeds the number of each order that an earlier session had entered when it received End.
+	CheckedOrderEnd uint64
 	// IsCurrentFormat is set if no transaction of an earlier release can execute after End.
 	IsCurrentFormat bool
 }
@@ -68,8 +70,8 @@ func (b *Book) ApplyProof(proof Proof) Result {
 	if !proof.IsPartial {
 		b.advanceBase(&proof, &result)
 	}
-	if result.IsComplete && proof.IsNew && b.Base.Count >= b.ProvenCount {
-		b.finishWaiting(proof.Packet)
+	if result.IsComplete && b.Base.Count >= b.ProvenCount {
+		b.finishWaiting(&proof)
 	}
 	b.finishTakeover()
 	b.reviewForgotten(proof.Packet)
@@ -93,13 +95,13 @@ func (b *Book) abandonQueued() {
 	}
 }
 
-// finishWaiting follows a new proof that leaves no entry unexplained.
-func (b *Book) finishWaiting(packet uint64) {
-	b.hasNewProof = true
+// finishWaiting follows a proof that leaves no entry unexplained.
+func (b *Book) finishWaiting(proof *Proof) {
+	b.hasNewProof = b.hasNewProof || proof.IsNew
 	for _, order := range b.Orders {
-		if order.NeedsProof {
+		if order.NeedsProof && (proof.IsNew || order.Number < proof.CheckedOrderEnd) {
 			b.MarkChanged(order)
-			order.NeedsProof, order.firstPacket = false, addReplyLag(packet)
+			order.NeedsProof, order.firstPacket = false, addReplyLag(proof.Packet)
 		}
 	}
 }

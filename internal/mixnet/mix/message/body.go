@@ -13,7 +13,7 @@ const (
 	// MaxRequestSize is the room for a request, which the mix treats as opaque bytes.
 	MaxRequestSize = 240
 	// AnswerSize is the size of every answer. One that is all zeros stands for none.
-	AnswerSize = 480
+	AnswerSize = 304
 
 	// InnerPacketSize is the size of a packet from a middle, and OuterPacketSize that of one to a middle.
 	InnerPacketSize = 1 + MaxRequestSize + onion.InnerOverhead

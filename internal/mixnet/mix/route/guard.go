@@ -26,22 +26,25 @@ type GuardSelector struct {
 	// lastGuard is the link key of the latest result of SelectGuard.
 	lastGuard chain.Key
 	// failureCount queries have failed since the last progress or skip. Those up to lastNumber no longer count.
-	failureCount  int
-	lastNumber    uint64
-	hasCoverReply bool
+	failureCount int
+	lastNumber   uint64
+	// coverReplyCount counts the replies to cover since the guard is suspected.
+	coverReplyCount int
+	// hasPart is set from RecordPart until the query has progressed, and hasInvalidAnswer until the guard has changed too.
+	hasPart, hasInvalidAnswer bool
 }
 
 // SelectGuard returns the guard for the query with number. It prefers a live exit that is not skipped, and starts the
 // order again if there is none.
 func (s *GuardSelector) SelectGuard(view *chain.View, number uint64) chain.ValidatorID {
-	if s.hasCoverReply {
+	if s.coverReplyCount >= s.countReplies() {
 		s.Skip(s.lastGuard)
-		s.RecordProgress(number - 1)
+		s.resetFailures(number - 1)
 	}
 	guard := s.findGuard(view)
 	if linkKey := view.Roster.Members[guard].LinkKey; linkKey != s.lastGuard {
 		s.lastGuard = linkKey
-		s.RecordProgress(number - 1) // The failures were another exit's.
+		s.resetFailures(number - 1) // The failures were another exit's.
 	}
 	return guard
 }
@@ -73,8 +76,25 @@ func (s *GuardSelector) computeRank(linkKey chain.Key) []byte {
 	return hash.Sum(nil)
 }
 
-// IsSuspected reports whether the guard will be skipped after a reply to cover.
-func (s *GuardSelector) IsSuspected() bool { return s.failureCount >= MaxGuardFailures }
+// IsSuspected reports whether the guard will be skipped after enough replies to cover.
+func (s *GuardSelector) IsSuspected() bool {
+	return s.failureCount >= MaxGuardFailures+s.countReplies()-1
+}
+
+// countReplies returns the number of replies to cover after which a suspected guard is skipped.
+func (s *GuardSelector) countReplies() int {
+	if s.hasPart && !s.hasInvalidAnswer {
+		return 2
+	}
+	return 1
+}
+
+// RecordPart notes an unverified part of an answer that has two. Such an answer needs two replies, so the guard gets more time:
+// one lost reply does not make it suspected, and an entry that withholds replies moves the query little further than for one reply.
+// An answer that does not verify ends that.
+func (s *GuardSelector) RecordPart(isValid bool) {
+	s.hasPart, s.hasInvalidAnswer = s.hasPart || isValid, s.hasInvalidAnswer || !isValid
+}
 
 // RecordFailure notes that the query with number could have had its answer. RecordProgress revokes that.
 func (s *GuardSelector) RecordFailure(number uint64) {
@@ -85,11 +105,20 @@ func (s *GuardSelector) RecordFailure(number uint64) {
 
 // RecordProgress notes a verified answer to the request with number, after which the wallet has another query or none.
 func (s *GuardSelector) RecordProgress(number uint64) {
-	s.failureCount, s.lastNumber, s.hasCoverReply = 0, max(s.lastNumber, number), false
+	s.resetFailures(number)
+	s.hasPart = false
+}
+
+func (s *GuardSelector) resetFailures(number uint64) {
+	s.failureCount, s.lastNumber, s.coverReplyCount, s.hasInvalidAnswer = 0, max(s.lastNumber, number), 0, false
 }
 
 // RecordCoverReply notes a reply to cover whose slot's header has arrived too.
-func (s *GuardSelector) RecordCoverReply() { s.hasCoverReply = s.IsSuspected() }
+func (s *GuardSelector) RecordCoverReply() {
+	if s.IsSuspected() {
+		s.coverReplyCount++
+	}
+}
 
 // Skip makes SelectGuard pass over the exit with linkKey until Reset.
 func (s *GuardSelector) Skip(linkKey chain.Key) { s.skipped = append(s.skipped, linkKey) }
