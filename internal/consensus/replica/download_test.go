@@ -70,7 +70,7 @@ func (n *testNetwork) missLargeBlock() {
 	const minChunkCount = 6
 	n.runBlocks(1)
 	n.nodes[0].stop()
-	n.submitPayments(testAccountCount, 3200)
+	n.submitPayments(testAccountCount, 3300)
 	n.runToHeight(2, time.Minute)
 	record, err := n.nodes[1].ReadRecord(2)
 	n.requireNoError(err)
