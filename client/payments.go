@@ -84,6 +84,31 @@ func (c *Client) GetPayment(key string) (Payment, error) {
 	return Payment{}, c.wallet.newUnknownKeyError(key)
 }
 
+// ListLaterRecipients returns the accounts that other payments in the history have paid since the first attempt under key, or
+// may still pay. One of those may have been in place of an unpaid row, so ask the user before Retry pays its account.
+// isPayout says that the retry is under a payout, whose approval decides about other payouts' rows.
+func (c *Client) ListLaterRecipients(key string, isPayout bool) (recipients []Account) {
+	w := c.wallet
+	w.mutex.Lock()
+	defer w.unlock()
+	target := w.history.byKey[key]
+	if target == nil {
+		return nil
+	}
+	for _, other := range w.listOrders() {
+		if getListKey(other) == getListKey(target) || other.Number < target.GetFirstNumber() || isPayout && len(other.PayoutID) > 0 {
+			continue
+		}
+		for _, row := range other.Rows {
+			isLater := !row.IsInherited || other.GetFirstNumber() > target.GetFirstNumber()
+			if isLater && (row.MayBePaid() || !row.Status.IsFinal()) {
+				recipients = append(recipients, AccountFromIndex(row.Recipient))
+			}
+		}
+	}
+	return recipients
+}
+
 func (w *wallet) newUnknownKeyError(key string) error {
 	if outcome, found := w.history.usedKeys[w.formatUsedKey(key)]; found {
 		return w.newSuccessorError(outcome, ErrPruned)

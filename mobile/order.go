@@ -44,6 +44,9 @@ func (o *Order) AllowRetry() { o.order.IsRetry = true }
 // AllowCancelled answers cancelled_rows: the attempt also pays what was cancelled.
 func (o *Order) AllowCancelled() { o.order.PaysCancelled = true }
 
+// AllowAgain answers paid_since: the attempt also pays accounts that another payment has paid since the first.
+func (o *Order) AllowAgain() { o.order.PaysAgain = true }
+
 // AllowHeld answers held_rows: the attempt also pays what an earlier version held.
 func (o *Order) AllowHeld() { o.order.PaysHeld = true }
 

@@ -91,10 +91,11 @@ func newHeldError(key string) error {
 type retryFlags struct {
 	PayCancelled bool `help:"Also pay the rows that were cancelled."`
 	PayHeld      bool `help:"Also pay the rows that version 0.4.0 or earlier held, although another copy may have paid them."`
+	PayAgain     bool `help:"Also pay the unpaid rows whose account another payment has paid since."`
 }
 
 func (f *retryFlags) allowRetry(order *wallet.Order) {
-	order.IsRetry, order.PaysCancelled, order.PaysHeld = true, f.PayCancelled, f.PayHeld
+	order.IsRetry, order.PaysCancelled, order.PaysHeld, order.PaysAgain = true, f.PayCancelled, f.PayHeld, f.PayAgain
 }
 
 type walletPayCommand struct {
@@ -207,6 +208,7 @@ var remedies = map[wallet.ErrorKind]string{
 	wallet.KindRepeatedList:    "pass --repeat if this is a new list that pays them again. If it is that list, pass its name as --id, or --continue if no name is shown",
 	wallet.KindOtherListName:   "pass that name in place of this one, without --continue",
 	wallet.KindCancelledRows:   "pass --pay-cancelled to pay what was cancelled",
+	wallet.KindPaidSince:       "delete those rows, or pass --pay-again if they are still owed",
 	wallet.KindHeldRows:        "ask the recipients, and pass --pay-held if the money has not arrived",
 	wallet.KindForgottenKey:    "if this ID is new, run mixledger wallet confirm-new-ids once, and repeat this command",
 	wallet.KindSaleClosed:      "pass it to mixledger wallet collect --further-buyer to take it",

@@ -27,6 +27,7 @@ const (
 	KindNameInUse       ErrorKind = "name_in_use"
 	KindCancelledRows   ErrorKind = "cancelled_rows"
 	KindHeldRows        ErrorKind = "held_rows"
+	KindPaidSince       ErrorKind = "paid_since"
 	KindForgottenKey    ErrorKind = "key_may_be_forgotten"
 	KindForgottenOldKey ErrorKind = "old_key_may_be_forgotten"
 	KindReadingHistory  ErrorKind = "reading_history"

@@ -36,6 +36,23 @@ func TestRepeatedListPaysOnlyWhatIsUnpaid(t *testing.T) {
 	})
 }
 
+func TestRepeatedListAsksBeforeItPaysAnAccountThatAnotherPaymentHasPaidSince(t *testing.T) {
+	runPayer(t, func(t *testing.T, p *testPayer) {
+		p.payOrder(Order{Key: "before", Outputs: buildListOrder("", 4).Outputs})
+		p.payOrder(buildListOrder("list", 1, unknownAccount))
+		p.payOrder(Order{Key: "instead", Outputs: buildListOrder("", 2).Outputs})
+		corrected := buildListOrder("list", 1, 2)
+		p.requireRefusal(corrected, KindPaidSince)
+
+		// An attempt without the row does not make the wallet forget the other payment.
+		p.payOrder(buildListOrder("list", 1, 4))
+		p.requireRefusal(corrected, KindPaidSince)
+		corrected.PaysAgain = true
+		requireNotice(t, p.payOrder(corrected), "1 of 2 rows paid now")
+		p.network.ExpectSpent(0, 50)
+	})
+}
+
 func TestTotalOfAListExcludesThePaidRowsThatItsFileHasDropped(t *testing.T) {
 	runPayer(t, func(t *testing.T, p *testPayer) {
 		p.payOrder(buildListOrder("list", 1, 2, 3))

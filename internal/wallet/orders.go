@@ -49,9 +49,10 @@ type Order struct {
 	// IsRetry starts a later attempt if Key is in use. With a Revision, it does so only from that state of the payment.
 	IsRetry  bool   `json:"retry,omitempty"`
 	Revision string `json:"revision,omitempty"`
-	// PaysCancelled and PaysHeld confirm the rows that RetryPlan counts.
+	// PaysCancelled, PaysHeld and PaysAgain confirm the rows that RetryPlan counts.
 	PaysCancelled bool `json:"pay_cancelled,omitempty"`
 	PaysHeld      bool `json:"pay_held,omitempty"`
+	PaysAgain     bool `json:"pay_again,omitempty"`
 }
 
 func (o Order) isList() bool { return o.IsList || len(o.Outputs) != 1 }

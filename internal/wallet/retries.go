@@ -64,11 +64,16 @@ type RetryPlan struct {
 	// CancelledCount and HeldCount count the rows of Unpaid whose account has such a row in Earlier. A single payment
 	// counts whatever its account.
 	CancelledCount, HeldCount int
+	// PaidSince holds the accounts of Unpaid that another payment has paid since the first attempt.
+	PaidSince []string
 	// IsForgotten is set if the attempt needs client.Client.ConfirmNewKeys.
 	IsForgotten bool
 	// PayoutID is that of the attempt. An order without one keeps Earlier's, or own money would pay the payout's rows.
 	PayoutID []byte
 }
+
+// FormatPaidSince returns PaidSince as text.
+func (p *RetryPlan) FormatPaidSince() string { return strings.Join(p.PaidSince, ", ") }
 
 // PlanRetry returns nil unless order would start a later attempt.
 func (s *Session) PlanRetry(order Order) *RetryPlan {
@@ -95,6 +100,10 @@ func (s *Session) PlanRetry(order Order) *RetryPlan {
 			wasHeld[output.Recipient] = true
 		}
 	}
+	isPaidSince := make(map[uint32]bool)
+	for _, account := range s.Client.ListLaterRecipients(earlier.Key, len(plan.PayoutID) > 0) {
+		isPaidSince[account.GetIndex()] = true
+	}
 	for _, output := range order.Outputs {
 		if paidCounts[output]--; paidCounts[output] >= 0 {
 			continue
@@ -105,6 +114,9 @@ func (s *Session) PlanRetry(order Order) *RetryPlan {
 		}
 		if wasHeld[output.Recipient] || !earlier.IsList && len(wasHeld) > 0 {
 			plan.HeldCount++
+		}
+		if isPaidSince[output.Recipient] {
+			plan.PaidSince = append(plan.PaidSince, ledger.FormatAccount(output.Recipient))
 		}
 	}
 	return plan
@@ -129,6 +141,8 @@ func (s *Session) retryOrder(order Order, plan *RetryPlan) (client.Payment, erro
 		return client.Payment{}, NewError(KindCancelledRows, "error.cancelled_rows", plan.CancelledCount, name)
 	case plan.HeldCount > 0 && !order.PaysHeld:
 		return client.Payment{}, NewError(KindHeldRows, "error.held_rows", plan.HeldCount, name)
+	case len(plan.PaidSince) > 0 && !order.PaysAgain:
+		return client.Payment{}, NewError(KindPaidSince, "error.paid_since", plan.FormatPaidSince(), name)
 	}
 	payment, err := s.Client.Retry(converted)
 	if err == nil && payment.Code != "" && !order.IsCarried {

@@ -22,6 +22,7 @@ type Client interface {
 	Pay(order client.Order) (client.Payment, error)
 	Cancel(key string) (client.Payment, error)
 	Retry(order client.Order) (client.Payment, error)
+	ListLaterRecipients(key string, isPayout bool) []client.Account
 	NewKey() string
 	ConfirmNewKeys() error
 	TakeOver() error

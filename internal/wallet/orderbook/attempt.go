@@ -22,7 +22,7 @@ func (b *Book) PrepareFirstAttempt(order *Order, isRepeat bool) {
 // isRetry is set, the rows that the ledger has refused stay so.
 func (b *Book) PrepareLaterAttempt(order, previous *Order, isRetry bool) {
 	order.ID, order.OutcomeEnd, order.IsKeyNew = previous.ID, previous.OutcomeEnd, b.AreKeysNew
-	order.HasOldID = previous.IsKnownToOtherWallet()
+	order.HasOldID, order.FirstDistance = previous.IsKnownToOtherWallet(), order.Number-previous.GetFirstNumber()
 	order.NeedsProof = false // The ledger judges the rows under the inherited ID.
 	if order.ID == nil {
 		order.ID = DeriveOrderID(b.config.Key, order.Key)

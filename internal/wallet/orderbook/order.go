@@ -134,6 +134,8 @@ type Order struct {
 	OutcomeEnd uint64 `json:"outcome_end,omitempty"`
 	// NeedsProof keeps the order unsigned until a new proof has shown that the wallet is not a stale copy.
 	NeedsProof bool `json:"needs_proof,omitempty"`
+	// FirstDistance is Number minus that of the first attempt, which is 0 for another wallet's list.
+	FirstDistance uint64 `json:"first_distance,omitempty"`
 	// NeedsAmounts is set once an exit has failed to unpack rows of the order in ledger.PackingRecipients.
 	NeedsAmounts bool `json:"needs_amounts,omitempty"`
 
@@ -205,6 +207,9 @@ func (o *Order) GetStored() *Order {
 
 // MarkStored reports that the order's changes are durable.
 func (o *Order) MarkStored() { o.stored = nil }
+
+// GetFirstNumber returns the Number of the order's first attempt.
+func (o *Order) GetFirstNumber() uint64 { return o.Number - o.FirstDistance }
 
 // IsFinal reports whether every row was final at the last TakeChanges.
 func (o *Order) IsFinal() bool { return o.Status.IsFinal() }

@@ -231,7 +231,7 @@ func (s *Server) showReview(writer http.ResponseWriter, request *http.Request) {
 
 // reviewErrorKinds are the errors that the review answers with a question, or that pass with time.
 var reviewErrorKinds = []wallet.ErrorKind{
-	wallet.KindRepeatedPayment, wallet.KindRepeatedList, wallet.KindCancelledRows, wallet.KindHeldRows,
+	wallet.KindRepeatedPayment, wallet.KindRepeatedList, wallet.KindCancelledRows, wallet.KindHeldRows, wallet.KindPaidSince,
 	wallet.KindForgottenKey, wallet.KindReadingHistory, wallet.KindNotConnected, wallet.KindNotSynchronized,
 }
 
@@ -281,6 +281,7 @@ func (s *Server) payDraft(writer http.ResponseWriter, stored draft) {
 	}
 	isTicked := func(name string) bool { return form.Get(name) != "" }
 	order.IsCarried, order.PaysCancelled, order.PaysHeld = form.Get("method") == "code", isTicked("cancelled"), isTicked("held")
+	order.PaysAgain = isTicked("paid_since")
 	if answer := form.Get("latest"); answer != "" {
 		order.IsRepeat, order.ContinuesLatestList = answer == "new", answer == "same"
 	}
