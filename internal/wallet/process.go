@@ -95,7 +95,7 @@ func (p *Process) GetWallet() *Wallet { return p.wallet }
 // GetSession returns the running session, or nil. Any call that changes the process may close it.
 func (p *Process) GetSession() *Session { return p.session }
 
-// NeedsPassphrase reports whether Create needs Choices.Passphrase.
+// NeedsPassphrase reports whether Create and Unlock need the user's passphrase.
 func (p *Process) NeedsPassphrase() bool { return p.config.Passphrase == "" }
 
 // Create makes the wallet, atomically with its settings.
@@ -116,12 +116,13 @@ func (p *Process) Create(ctx context.Context, choices Choices) error {
 	return p.startSession(ctx)
 }
 
-// Unlock opens the wallet, and starts it if it is enrolled.
+// Unlock opens the wallet, and starts it if it is enrolled. ProcessConfig.Passphrase replaces passphrase, since the user
+// of an app does not know it and can still reach StepUnlock after an error.
 func (p *Process) Unlock(ctx context.Context, passphrase string) (err error) {
 	if p.GetStep() != StepUnlock {
 		return errWrongStep
 	}
-	if p.wallet, err = Unlock(p.config.Directory, passphrase); err != nil {
+	if p.wallet, err = Unlock(p.config.Directory, cmp.Or(p.config.Passphrase, passphrase)); err != nil {
 		return err
 	}
 	return p.startSession(ctx)

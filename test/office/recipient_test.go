@@ -9,8 +9,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
+	"strconv"
 	"strings"
 	"testing"
+	"unicode/utf8"
 
 	"github.com/chromedp/chromedp"
 	"github.com/skip2/go-qrcode"
@@ -44,7 +47,8 @@ func (m *machine) startRecipient(t *testing.T, name, language, flags string) *re
 func (r *recipient) waitForMessage(screenshotName, key string, expected ...string) {
 	r.t.Helper()
 	message, _, _ := strings.Cut(r.catalogue.Format(key), "{")
-	r.waitForText(r.name+"-"+screenshotName, append([]string{strings.TrimSpace(message[strings.IndexByte(message, ' ')+1:])}, expected...)...)
+	_, firstSize := utf8.DecodeRuneInString(message) // The page capitalizes an error.
+	r.waitForText(r.name+"-"+screenshotName, append([]string{strings.TrimSpace(message[firstSize:])}, expected...)...)
 }
 
 func (r *recipient) chooseModeAndPIN(mode wallet.Mode) {
@@ -145,6 +149,38 @@ func (r *recipient) checkAndBuyOffline(shop *phone, shopURL string) {
 	r.waitForMessage("more", "connection.codes_only")
 }
 
+// requireOnlyPageSockets fails if Linux lists a socket of the process that is neither the page's nor a Unix socket.
+func (r *recipient) requireOnlyPageSockets() {
+	if runtime.GOOS != "linux" {
+		return
+	}
+	port, err := strconv.Atoi(r.waitForValue("location.port"))
+	requireNoError(r.t, err)
+	directory := fmt.Sprint("/proc/", r.process.Process.Pid)
+	descriptors, err := filepath.Glob(directory + "/fd/*")
+	requireNoError(r.t, err)
+	inodes := map[string]bool{}
+	for _, descriptor := range descriptors {
+		target, _ := os.Readlink(descriptor) // A connection of the page may have just closed.
+		inodes[strings.TrimPrefix(strings.TrimSuffix(target, "]"), "socket:[")] = true
+	}
+	pageSocketCount := 0
+	for _, protocol := range []string{"tcp", "tcp6", "udp", "udp6"} {
+		table, _ := os.ReadFile(directory + "/net/" + protocol) // A kernel without IPv6 lacks two.
+		for line := range strings.Lines(string(table)) {
+			if fields := strings.Fields(line); !inodes[fields[9]] {
+				continue
+			} else if protocol != "tcp" || !strings.HasSuffix(fields[1], fmt.Sprintf(":%04X", port)) {
+				r.t.Errorf("the wallet has the %s socket %s", protocol, line)
+			}
+			pageSocketCount++
+		}
+	}
+	if pageSocketCount == 0 {
+		r.t.Error("found no socket of the page")
+	}
+}
+
 // connectAndSell sells to a buyer who pays with their own signal.
 func (r *recipient) connectAndSell(buyer *phone) {
 	r.tapOnce("#settings")
@@ -193,10 +229,9 @@ func (r *recipient) payCorrectedList(path, account string) {
 	r.tapOnce("#next")
 	r.waitForMessage("wrong-row", "list.omit")
 	r.typeText("account_2", account)
-	r.tapOnce("#next")
+	r.tapOnce("#correct")
 	r.waitForMessage("corrected-row", "list.corrected", account)
 	r.confirmWithPIN("#confirm")
-	r.waitForMessage("waiting", "waiting.detail")
 	r.waitForMessage("list-paid", "detail.confirmed")
 	r.tapOnce("#done")
 }
@@ -219,6 +254,7 @@ func TestEndToEndRecipientUsesOnlyThePage(t *testing.T) {
 	w.runCommand("office submit week.proposal --key @approver-1")
 	w.runCommand("wallet pay-list week.csv --payout week --wallet payer") // This is the office's field worker.
 	first.checkAndBuyOffline(shop, shopURL)
+	first.requireOnlyPageSockets()
 	first.connectAndSell(shop)
 
 	w.killCommand(first.process)

@@ -21,5 +21,10 @@ func TestOpeningHomeChecksOnceAndShowsNewMoney(t *testing.T) {
 				t.Fatal("an update of the open page started a query")
 			}
 		}
+
+		page.submitForm("request", nil, nil)
+		n.WaitUntil("the second payment", func() bool { page.updatePath(""); return page.hasText("+2.34 XTS") })
+		n.ConfirmPayment(payer, "third", 1, 345)
+		n.WaitUntil("a payment during an open sale", func() bool { page.updatePath(""); return page.hasText("+3.45 XTS") })
 	})
 }

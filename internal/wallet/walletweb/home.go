@@ -103,14 +103,19 @@ func sumOpenRows(payment client.Payment) (total uint64) {
 }
 
 // showHistory returns the handler of a page with lists of up to limit rows. Viewing reads local state, and causes a
-// query only after a paid sale.
+// query only for a sale that is new or just paid.
 func (s *Server) showHistory(name string, limit int) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		snapshot := s.session.GetSnapshot()
 		snapshot.Catalogue = s.selectCatalogue(request)
 		view := s.buildHistory(snapshot, limit)
 		var err error
-		view.SoldTotal, err = s.session.RefreshAfterSales(snapshot.Sales)
+		if len(view.OpenSales) > 0 {
+			_, err = s.session.WatchSale(view.OpenSales[0].Sale)
+		}
+		if err == nil {
+			view.SoldTotal, err = s.session.RefreshAfterSales(snapshot.Sales)
+		}
 		if err != nil {
 			s.renderError(writer, request, err)
 			return

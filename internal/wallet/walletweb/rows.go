@@ -29,6 +29,8 @@ type fileRow struct {
 	Name, Account, Amount  string
 	IsCorrected, IsOmitted bool
 	Problems               []string // in English
+	// HasWrongAccount selects the message that the catalogues have for the commonest problem.
+	HasWrongAccount bool
 }
 
 // rowEditor applies the corrections in a form to the rows that payout.ReadList reads.
@@ -95,6 +97,8 @@ func (e *rowEditor) listEditable(list *payout.List) (rows []fileRow) {
 	for _, problem := range list.Problems[:min(len(list.Problems), maxEditableCount)] {
 		if row := e.rows[problem.Row]; row != nil {
 			row.Problems = append(row.Problems, problem.Message)
+			_, err := payout.ParseAccount(row.Account)
+			row.HasWrongAccount = err != nil
 		}
 	}
 	for _, number := range slices.Sorted(maps.Keys(e.rows)) {

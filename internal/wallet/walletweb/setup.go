@@ -50,7 +50,7 @@ func (s *Server) showStep(writer http.ResponseWriter, request *http.Request) {
 	case wallet.StepCreate:
 		s.renderPage(writer, request, "welcome", nil)
 	case wallet.StepUnlock:
-		s.renderPage(writer, request, "unlock", nil)
+		s.renderPage(writer, request, "unlock", s.process.NeedsPassphrase())
 	case wallet.StepPhrase:
 		s.showPhrase(writer, request)
 	case wallet.StepEnrol:

@@ -44,6 +44,7 @@ type testPhone struct {
 	*testPage
 	config                 wallet.ProcessConfig
 	listenCount, openCount atomic.Int32 // of sockets
+	failsToListen          bool
 }
 
 func startPhone(t *testing.T, passphrase, invitation string) *testPhone {
@@ -57,6 +58,9 @@ func startPhone(t *testing.T, passphrase, invitation string) *testPhone {
 	phone.config = wallet.ProcessConfig{
 		Directory: "wallet", Genesis: must(genesis.Encode()), Passphrase: passphrase, Invitation: invitation,
 		Listen: func(func(netip.AddrPort, []byte)) (client.Socket, error) {
+			if phone.failsToListen {
+				return nil, errors.New("no free port")
+			}
 			phone.listenCount.Add(1)
 			phone.openCount.Add(1)
 			return silentSocket{&phone.openCount}, nil
@@ -176,6 +180,17 @@ func TestRenewalEndsTheReminderWithoutARestart(t *testing.T) {
 	if listenCount, openCount := phone.listenCount.Load(), phone.openCount.Load(); listenCount != 2 || openCount != 1 {
 		t.Errorf("%d of %d sockets are open, expected 1 of 2", openCount, listenCount)
 	}
+}
+
+func TestAppReopensItsWalletAfterAFailedStartWithoutAPassword(t *testing.T) {
+	phone, _ := enrolPhone(t, wallet.ModeCodes)
+	phone.failsToListen = true
+	phone.submitForm("mode", map[string]string{"mode": "connected", "pin": testPIN}, nil, "no free port")
+	if phone.openPath("", "The wallet is locked"); phone.hasText("assword") {
+		t.Errorf("the page asks for a password that the user never chose:\n%s", phone.body)
+	}
+	phone.failsToListen = false
+	phone.submitForm("unlock", nil, nil, ledger.FormatAccount(7))
 }
 
 func TestCodesModeOpensNoSocket(t *testing.T) {
