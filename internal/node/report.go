@@ -149,10 +149,10 @@ func (s *Status) listNetworkRows() []ReportRow {
 func (s *Status) listCohortRows() []ReportRow {
 	// tolerancePercent keeps a population near a threshold from causing a warning either way.
 	const tolerancePercent = 10
-	if s.Layer != chain.LayerEntry || len(s.Layers) == 0 || s.Mix.QuietHourPhones == 0 {
+	if s.Layer != chain.LayerEntry || s.Mix.QuietHourPhones == 0 {
 		return nil
 	}
-	phoneCount := s.Mix.QuietHourPhones * s.Layers[0].Live
+	phoneCount := s.Mix.QuietHourPhones * s.HomeEntryCount
 	margin := phoneCount * tolerancePercent / 100
 	isAdvisable := chain.AdviseCohortCount(phoneCount-margin) <= s.CohortCount && s.CohortCount <= chain.AdviseCohortCount(phoneCount+margin)
 	text := fmt.Sprintf("%d, for about %d phones in the quietest hour", s.CohortCount, phoneCount)

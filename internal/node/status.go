@@ -71,6 +71,8 @@ type Status struct {
 	ConnectedPeers int            `json:"connected_peers"`
 	PhoneCount     int            `json:"phone_count"`
 	CohortCount    int            `json:"cohort_count"`
+	// HomeEntryCount is the number of entries over which the phones are divided.
+	HomeEntryCount int            `json:"home_entry_count"`
 	PhoneAccess    PhoneAccess    `json:"phone_access"`
 	Replica        replica.Status `json:"replica"`
 	Mix            mix.Statistics `json:"mix"`
@@ -134,7 +136,8 @@ func (n *Node) GetStatus() Status {
 		Replica: *replicaStatus, Mix: n.mixer.GetStatistics(), MixLateness: egressTotals.MixLateness,
 		IngressBytes: meshTotals.IngressBytes, EgressBytes: egressTotals.Bytes, Retransmissions: meshTotals.Retransmissions,
 		RecentLatenessP99: n.lateness.getRecent(egressTotals.MixLateness).Quantile(0.99),
-		TotalStake:        roster.TotalStake(), Drops: make(map[string]uint64), CohortCount: roster.Parameters.GetCohortCount(),
+		TotalStake:        roster.TotalStake(), Drops: make(map[string]uint64),
+		CohortCount: roster.Parameters.GetCohortCount(), HomeEntryCount: len(roster.ListRegularMixes(chain.LayerEntry)),
 	}
 	if roster.Has(state.Self) {
 		status.Name, status.Layer = roster.Members[state.Self].Name, roster.Members[state.Self].Layer
