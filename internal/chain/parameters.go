@@ -62,7 +62,7 @@ func GetDefaultParameters(schedule Schedule) Parameters {
 		Schedule:          cmp.Or(schedule, ScheduleSlotted),
 		BlockInterval:     10 * time.Second,
 		MeanHopDelay:      75 * time.Millisecond,
-		HandoffOffset:     1150 * time.Millisecond,
+		HandoffOffset:     900 * time.Millisecond,
 		AnswerDeadline:    8 * time.Second,
 		ReplyDrain:        1500 * time.Millisecond,
 		PhoneLoopInterval: 20 * time.Minute,
@@ -74,6 +74,7 @@ func GetDefaultParameters(schedule Schedule) Parameters {
 		MixKeyEpochBlocks: 360,
 	}
 	if schedule == SchedulePoisson {
+		parameters.HandoffOffset = 1150 * time.Millisecond
 		parameters.PhoneLoopInterval, parameters.PhoneDropInterval = 2*time.Minute, 2*time.Minute
 	}
 	return parameters

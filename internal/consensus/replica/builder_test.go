@@ -109,7 +109,8 @@ func TestFaultyBuilderCostsNoTransactionAndNoRound(t *testing.T) {
 	dealInstead := func(getData func(*testNetwork) []byte) func(*testNetwork) {
 		return func(n *testNetwork) {
 			builder := n.nodes[n.waitForPlan().Ranges[2].Builder]
-			n.scheduleEvent(n.getSlotTime(time.Second), func() { builder.current.round.builder.dealLane(2, getData(n)) })
+			dealAt := n.getSlotTime(n.genesis.Parameters.HandoffOffset - 150*time.Millisecond)
+			n.scheduleEvent(dealAt, func() { builder.current.round.builder.dealLane(2, getData(n)) })
 		}
 	}
 	for name, inject := range map[string]func(*testNetwork){

@@ -103,7 +103,7 @@ func TestPaymentsOfAnExitThatIsAlwaysSlowWaitAtMostOneBlock(t *testing.T) {
 	exit := n.nodes[n.listOtherExits(1)[0]]
 	exit.SetHandoffOffset(n.now, 4*time.Second)
 	for slot := range uint64(8) {
-		for account, offset := range []time.Duration{1400 * time.Millisecond, 3900 * time.Millisecond} {
+		for account, offset := range []time.Duration{n.genesis.Parameters.HandoffOffset + 250*time.Millisecond, 3900 * time.Millisecond} {
 			n.scheduleEvent(n.getSlotTime(offset), func() { exit.Submit(n.now, [][]byte{n.signPayment(account, 1)}) })
 		}
 		n.runBlocks(1)

@@ -30,7 +30,9 @@ func (n *testNetwork) buildCertificate(vote chain.Vote, signers chain.Bitmap) *p
 func TestLockThatAProposerSavesSurvivesAPowerLoss(t *testing.T) {
 	runWithControl(t, func(t *testing.T, skipsPrecommit bool) {
 		const height, lockedRound = 3, 2
-		n := startWithoutCollectors(t, 4)
+		n := startNetwork(t, 4, func(n *testNetwork) { // The order of the messages below depends on the hand-off.
+			n.genesis.Parameters.CollectorCount, n.genesis.Parameters.HandoffOffset = 0, 1150*time.Millisecond
+		})
 		n.runBlocks(height - 1)
 		locked := n.nodes[SelectProposer(n.nodes[0].store.directory, height, lockedRound+1)]
 		faulty := n.nodes[(locked.id+1)%4]

@@ -130,7 +130,7 @@ func TestProposerFollowsTheExitsDrainTime(t *testing.T) {
 		{0, 4500 * time.Millisecond, 5, false},
 		{0, 2300 * time.Millisecond, 3, false},
 		{3 * time.Second, 4 * time.Second, 3, false},
-		{0, 1500 * time.Millisecond, 1, false},
+		{0, chain.GetDefaultParameters("").HandoffOffset + 350*time.Millisecond, 1, false},
 		{3 * time.Second, 3350 * time.Millisecond, 1, false},
 		{0, 2300 * time.Millisecond, 1, true},
 		{3 * time.Second, 4 * time.Second, 1, true},

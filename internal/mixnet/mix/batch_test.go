@@ -54,7 +54,7 @@ func TestExitWaitsForOldBlocksOnlyWhileTheMiddlesWait(t *testing.T) {
 	for _, test := range []struct{ executedAt, fetchEnd, expected time.Duration }{
 		{21400 * millisecond, 21800 * millisecond, 21800 * millisecond},
 		{21400 * millisecond, 24 * time.Second, 21850 * millisecond}, // One phone adds less than 0.5 s.
-		{22200 * millisecond, 24 * time.Second, 22350 * millisecond},
+		{21950 * millisecond, 24 * time.Second, 22100 * millisecond},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			network := startNetwork(t, 3, chain.ScheduleSlotted, nil)

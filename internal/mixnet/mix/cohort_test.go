@@ -79,7 +79,7 @@ func TestCohortsLeaveAndReturnInTurnAndShareOneHandoff(t *testing.T) {
 		if count := len(network.getMixer(exitID).TakeRequests(time.Now())); count > 0 {
 			t.Errorf("%d requests are available to a block of the slot before, expected 0", count)
 		}
-		network.advanceTo(cohortStart + network.Genesis.Parameters.HandoffOffset)
+		network.advanceTo(cohortStart + 3*hopDelay + 3*linkDelay)
 		if count := len(network.getMixer(exitID).TakeRequests(time.Now())); count != cohortCount {
 			t.Errorf("the hand-off has %d requests, expected %d", count, cohortCount)
 		}

@@ -118,7 +118,7 @@ func (l *loopMonitor) sendLoop(start time.Time) {
 		l.countDrop(dropRoute)
 		return
 	}
-	duration := drawn.EntryDelay + drawn.Middle.Delay + drawn.Exit.Delay + loopReplyHops*parameters.MeanHopDelay
+	duration := drawn.SumDelays() + loopReplyHops*parameters.MeanHopDelay
 	loop := &pendingLoop{path, envelope.GetReplyKeys(), start.Add(duration + loopTransitAllowance),
 		slices.ContainsFunc(path[:], l.suspects.Has)}
 	packet := envelope.Seal(message.EncodeBody(message.BodyLoop, nil))

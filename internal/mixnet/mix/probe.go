@@ -209,7 +209,7 @@ func (r *prober) sendProbe(now time.Time, slot uint64, p *probe) {
 	}
 	_, _ = r.random.Read(p.marker[:]) // It cannot fail.
 	p.label, p.replyKeys = label, envelope.GetReplyKeys()
-	p.totalDelay = drawn.EntryDelay + drawn.Middle.Delay + drawn.Exit.Delay
+	p.totalDelay = drawn.SumDelays()
 	body := message.EncodeBody(message.BodyCover, nil)
 	if p.path[2] == r.state.Self { // Any other exit would see the marker.
 		body = message.EncodeBody(message.BodyCover, p.marker[:])

@@ -171,7 +171,7 @@ func TestEntryRelaysOneProbePerExit(t *testing.T) {
 
 func TestDrainTimeFollowsTheArrivalsUpToItsLimit(t *testing.T) {
 	for lateness, expected := range map[time.Duration]time.Duration{
-		0: 1500 * millisecond, time.Second: 2500 * millisecond, 2500 * millisecond: 3500 * millisecond,
+		0: 1300 * millisecond, time.Second: 2300 * millisecond, 2500 * millisecond: 3500 * millisecond,
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			network := startProbingNetwork(t, 3, func(p *chain.Parameters) { p.MeanHopDelay = hopDelay / 3 })
@@ -205,7 +205,7 @@ func TestDrainTimeFollowsTheArrivalsUpToItsLimit(t *testing.T) {
 // Without probes, a sample is at most 10.5 mean delays, whatever delay the sender chooses.
 func TestFirstSlotSetsTheDrainTime(t *testing.T) {
 	for lateness, expected := range map[time.Duration]time.Duration{
-		-200 * millisecond: 1300 * millisecond, 0: 1500 * millisecond, time.Second: 1550 * millisecond,
+		-200 * millisecond: 1100 * millisecond, 0: 1300 * millisecond, time.Second: 1350 * millisecond,
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			setDelay := func(parameters *chain.Parameters) { parameters.MeanHopDelay = 100 * millisecond }

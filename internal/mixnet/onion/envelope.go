@@ -26,6 +26,9 @@ type Route struct {
 	Middle, Exit Hop
 }
 
+// SumDelays returns the time for which the three hops hold the packet.
+func (r *Route) SumDelays() time.Duration { return r.EntryDelay + r.Middle.Delay + r.Exit.Delay }
+
 // GetEntryInstruction returns what the sender tells the entry beside the packet.
 func (r *Route) GetEntryInstruction() Instruction { return Instruction{r.Middle.Node, r.EntryDelay} }
 

@@ -90,7 +90,7 @@ func (c *Connection) drawGuardRoutes(packet *payloadPacket, number uint64) (rout
 	}
 	for _, path := range packet.envelope.paths {
 		drawn := path.Route
-		drawn.Exit = c.random.DrawHop(&view, guard)
+		drawn.Exit = route.NewHop(&view, guard, drawn.Exit.Delay)
 		routes = append(routes, drawn)
 	}
 	return routes, view.Roster.Members[guard].LinkKey

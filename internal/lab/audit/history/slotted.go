@@ -8,11 +8,15 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/lab/audit/posterior"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
 )
 
 // computeCarryOverShare returns the share of packets whose delays outlast their slot's hand-off.
 func (sim *simulation) computeCarryOverShare() float64 {
-	return 1 - posterior.ComputeErlangCDF(chain.LayerCount, sim.toHopDelays(sim.parameters.HandoffOffset-meshTransit))
+	// retransmittedShare are late because a link has lost them twice.
+	const retransmittedShare = 1e-4
+	inTime := posterior.ComputeErlangCDF(chain.LayerCount, sim.toHopDelays(sim.parameters.HandoffOffset-meshTransit))
+	return max(1-inTime/posterior.ComputeErlangCDF(chain.LayerCount, route.MaxDelaySum), retransmittedShare)
 }
 
 // slottedModel holds the likelihoods of the slotted schedule. Phones that are on time look alike, so evidence is

@@ -10,6 +10,10 @@ import (
 	"github.com/bilvana/mixledger/internal/mixnet/onion"
 )
 
+// MaxDelaySum excludes the longest 1.4% of the delays, which every block would wait for. A mix's input and output
+// are no easier to match for it, since it depends only on a packet's time of departure (journal/bounded-delays.md).
+const MaxDelaySum = 8
+
 // Source is a cryptographic generator. It is not safe for concurrent use.
 type Source struct {
 	*rand.Rand
@@ -43,15 +47,23 @@ func (s *Source) DrawRoute(view *chain.View, label onion.Label) onion.Route {
 	return s.DrawDelays(view, label, view.DrawMix(chain.LayerMiddle, s.Rand), view.DrawMix(chain.LayerExit, s.Rand))
 }
 
-// DrawDelays returns the route through middle and exit, with an independent exponential delay at each of
-// the three hops.
+// DrawDelays returns the route through middle and exit, with an exponential delay at each of the three hops. They are
+// independent, except that those of a batched packet add up to at most MaxDelaySum mean delays.
 func (s *Source) DrawDelays(view *chain.View, label onion.Label, middle, exit chain.ValidatorID) onion.Route {
-	return onion.Route{Label: label, EntryDelay: s.drawDelay(view), Middle: s.DrawHop(view, middle), Exit: s.DrawHop(view, exit)}
+	for {
+		drawn := onion.Route{
+			Label: label, EntryDelay: s.drawDelay(view),
+			Middle: NewHop(view, middle, s.drawDelay(view)), Exit: NewHop(view, exit, s.drawDelay(view)),
+		}
+		if !label.IsBatched || drawn.SumDelays() <= MaxDelaySum*view.Roster.Parameters.MeanHopDelay {
+			return drawn
+		}
+	}
 }
 
-// DrawHop returns the hop through the mix with id.
-func (s *Source) DrawHop(view *chain.View, id chain.ValidatorID) onion.Hop {
-	return onion.Hop{Node: uint16(id), PublicKey: view.GetMixKey(id), Delay: s.drawDelay(view)}
+// NewHop returns the hop through the mix with id.
+func NewHop(view *chain.View, id chain.ValidatorID, delay time.Duration) onion.Hop {
+	return onion.Hop{Node: uint16(id), PublicKey: view.GetMixKey(id), Delay: delay}
 }
 
 func (s *Source) drawDelay(view *chain.View) time.Duration {

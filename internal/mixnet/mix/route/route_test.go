@@ -43,3 +43,19 @@ func TestRoutesAvoidDeadMixesAndHaveIndependentExponentialDelays(t *testing.T) {
 		t.Errorf("%.3f of the routes have two long delays, expected 1/e^2", share)
 	}
 }
+
+func TestOnlyTheDelaysOfBatchedPacketsHaveABoundedSum(t *testing.T) {
+	const drawCount = 10_000
+	source, view := NewSeededSource([32]byte{1}), chaintest.NewNetwork(t, 3, chain.GetDefaultParameters("")).Directory.GetView()
+	for isBatched, expectedShare := range map[bool]float64{true: 0, false: 0.014} {
+		longCount := 0
+		for range drawCount {
+			if drawn := source.DrawRoute(&view, onion.Label{IsBatched: isBatched}); drawn.SumDelays() > 600*time.Millisecond {
+				longCount++
+			}
+		}
+		if share := float64(longCount) / drawCount; share < expectedShare/2 || share > expectedShare*2 {
+			t.Errorf("isBatched %t: a share of %v has over 0.6 s of delays, expected %v", isBatched, share, expectedShare)
+		}
+	}
+}
