@@ -8,6 +8,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/lab/knownissue"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 	"github.com/bilvana/mixledger/internal/node"
 	"github.com/bilvana/mixledger/internal/transport/udp"
 )
@@ -33,7 +34,7 @@ func TestKnownIssueMinorityAndOneFailedPathExcludeAnHonestEntry(t *testing.T) {
 
 func TestKnownIssueDroppingMixStaysInUse(t *testing.T) {
 	t.Parallel()
-	const minOnionSize = 450
+	const minOnionSize = message.InnerPacketSize
 	Run(t, 9, func(t *testing.T, n *Network) {
 		dropOnions := func(isInbound bool, datagram udp.Datagram) (time.Duration, bool) {
 			return 0, isInbound && len(datagram.Data) >= minOnionSize && datagram.Address == n.getAddress(0)

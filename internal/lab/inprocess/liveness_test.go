@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 	"github.com/bilvana/mixledger/internal/node"
 	"github.com/bilvana/mixledger/internal/transport/udp"
 )
@@ -116,7 +117,7 @@ func TestTenthOfTheValidatorsSickIsExcludedInThreeSlotsAndReturns(t *testing.T) 
 
 // The faulty mixes lose the datagrams that are large enough for an onion or a reply, on the links to one layer.
 func TestTenthOfTheMixesDroppingPayloadIsReportedAfterTenSlots(t *testing.T) {
-	const minOnionSize = 450
+	const minOnionSize = message.InnerPacketSize
 	for _, dropsReplies := range []bool{false, true} {
 		if dropsReplies && !*runsAllFaults {
 			continue
