@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"runtime"
+	"sync"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
@@ -14,6 +15,9 @@ import (
 
 // DefaultPrepareTime is the default of Config.PrepareTime.
 const DefaultPrepareTime = 80 * time.Millisecond
+
+// maxSharedProofs allows for several certificates of each recent header.
+const maxSharedProofs = 64
 
 // ErrInvalidDirectory reports a Config.Directory that Wallet.SaveDirectory did not receive for this network.
 var ErrInvalidDirectory = errors.New("stored directory is invalid")
@@ -51,6 +55,25 @@ type Network struct {
 	// that receives for many Connections behind all their timers, every entry seems silent, and the handshakes prolong
 	// the shortage (journal/cpu-shortage.md).
 	handlers semaphore
+
+	mutex  sync.Mutex
+	proofs map[chain.BlockProof]*chain.BlockProof
+}
+
+// shareProof returns a copy of a verified proof, which the caller must not modify. Connections get the same one while it
+// is recent, since their own copies would be a fifth of their memory.
+func (n *Network) shareProof(proof chain.BlockProof) *chain.BlockProof {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	shared := n.proofs[proof]
+	if shared == nil {
+		if n.proofs == nil || len(n.proofs) == maxSharedProofs {
+			n.proofs = make(map[chain.BlockProof]*chain.BlockProof)
+		}
+		shared = new(proof)
+		n.proofs[proof] = shared
+	}
+	return shared
 }
 
 // NewNetwork returns a Network that resolves names with the system's resolver.

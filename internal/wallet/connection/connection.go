@@ -77,7 +77,7 @@ type Connection struct {
 
 // certifiedHeader is a verified block proof and the roster changes that lead to its signers.
 type certifiedHeader struct {
-	proof       chain.BlockProof
+	proof       *chain.BlockProof // shared within a Network
 	transitions []chain.Transition
 }
 
@@ -175,7 +175,17 @@ func (c *Connection) recordSend(now time.Time, err error) {
 	}
 }
 
+// growStack makes a new goroutine's stack large while it is empty. Growing it step by step inside advance took a
+// fourteenth of an idle phone's CPU time.
+//
+//go:noinline
+func growStack(index int) byte {
+	var frame [12 << 10]byte
+	return frame[index]
+}
+
 func (c *Connection) handleTimer() {
+	growStack(0)
 	c.waitForArrivals()
 	c.config.Network.handlers.acquire()
 	c.mutex.Lock()
@@ -371,7 +381,7 @@ func (c *Connection) handleProof(now time.Time, source *session, proof chain.Blo
 	} else if c.headers[index].proof.Header.Height == height {
 		return nil
 	}
-	c.headers = slices.Insert(c.headers, index, certifiedHeader{proof, c.lightClient.ListTransitions()})
+	c.headers = slices.Insert(c.headers, index, certifiedHeader{c.config.Network.shareProof(proof), c.lightClient.ListTransitions()})
 	c.headers = slices.Delete(c.headers, 0, max(len(c.headers)-maxRecentHeaders, 0))
 	c.notifyWalletOfHeader()
 	return nil

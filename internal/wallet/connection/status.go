@@ -119,7 +119,7 @@ func (c *Connection) FindHeader(height uint64) (proof chain.BlockProof, transiti
 	defer c.mutex.Unlock()
 	for index, known := range c.headers {
 		if known.proof.Header.Height == height && c.fork == nil && c.reachesHeldHeaders(index) {
-			return known.proof, known.transitions, true
+			return *known.proof, known.transitions, true
 		}
 	}
 	return chain.BlockProof{}, nil, false

@@ -64,8 +64,8 @@ func TestLinkBudget(t *testing.T) {
 	for link, limit := range map[string]struct {
 		lead         time.Duration
 		bytesPerHour uint64
-	}{ // With 40%, 50% and 10% of the phones, the limits add up to 0.63 MB, and 240 validators' bitmaps add 0.02.
-		"4g": {750 * time.Millisecond, 580_000}, "3g": {850 * time.Millisecond, 600_000}, "2g": {1100 * time.Millisecond, 960_000},
+	}{ // With 40%, 50% and 10% of the phones, the limits add up to about 0.40 MB.
+		"4g": {750 * time.Millisecond, 370_000}, "3g": {850 * time.Millisecond, 378_000}, "2g": {1100 * time.Millisecond, 640_000},
 	} {
 		t.Run(link, func(t *testing.T) {
 			runNetwork(t, 2, nil, func(n *testNetwork) {
