@@ -164,12 +164,12 @@ func TestMemoryDoesNotGrowWithOrderRecords(t *testing.T) {
 	}
 	falsePositiveCount := 0
 	for account := uint32(fullCount); account < accountCount; account++ {
-		if loaded.orders.mayHaveRecord(account, olderGeneration, random.Uint64()>>8) {
+		if loaded.orders.mayHaveRecord(account, random.Uint64()>>8) {
 			falsePositiveCount++
 		}
 	}
-	if falsePositiveCount > accountCount/33 {
-		t.Errorf("%d of %d new payments read a full generation, expected at most 3%%", falsePositiveCount, accountCount)
+	if falsePositiveCount > accountCount/10 {
+		t.Errorf("%d of %d new payments read two full generations, expected at most 10%%", falsePositiveCount, accountCount)
 	}
 	requireNoError(t, errors.Join(file.Close(), loaded.Close(), f.state.Close()))
 }
@@ -214,7 +214,24 @@ func TestFilterSpreadsConsecutiveOrderIDs(t *testing.T) {
 			falsePositiveCount++
 		}
 	}
-	if falsePositiveCount > probeCount/25 {
-		t.Errorf("%d of %d new IDs pass the filter, expected at most 4%%", falsePositiveCount, probeCount)
+	if falsePositiveCount > probeCount/50 {
+		t.Errorf("%d of %d new IDs pass the filter, expected at most 2%%", falsePositiveCount, probeCount)
+	}
+}
+
+func TestRotationRebuildsTheFilterFromTheRemainingOrders(t *testing.T) {
+	f := newFixture(t, 2, 1000)
+	for range 6 {
+		f.commitBlock(f.signSingles(0, 1, ledger.RememberedCount/2)...)
+	}
+	// Order n has the ID n + 1, and the first generation is dropped.
+	passedCounts := map[bool]int{}
+	for number := range uint64(3 * ledger.RememberedCount) {
+		if f.state.orders.mayHaveRecord(0, number+1) {
+			passedCounts[number >= ledger.RememberedCount]++
+		}
+	}
+	if passedCounts[true] != 2*ledger.RememberedCount || passedCounts[false] > ledger.RememberedCount/5 {
+		t.Errorf("%d remembered and %d dropped orders pass the filter, expected all and few", passedCounts[true], passedCounts[false])
 	}
 }

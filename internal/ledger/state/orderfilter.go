@@ -1,17 +1,14 @@
 package state
 
-import (
-	"iter"
-	"math/bits"
-)
+import "math/bits"
 
-// recordFilter is a Bloom filter of one generation, with 8 bits for each of ledger.RememberedCount orders. All bits of a key
-// are in one cache line. A full one passes 2.3% of new keys.
-type recordFilter [3]filterLine
+// recordFilter is a Bloom filter of an account's records, which a rotation rebuilds. All bits of a key are in one cache
+// line. With single payments it passes 1% of new keys after a rotation, 8% before the next, and 4% on average.
+type recordFilter [4]filterLine
 
 type filterLine [8]uint64
 
-const filterBitCount = 5
+const filterBitCount = 4
 
 // hashFilterKey spreads consecutive IDs too. Whoever chooses colliding ones slows only their own account's transactions.
 func hashFilterKey(key uint64) uint64 {
@@ -39,33 +36,38 @@ func (f *recordFilter) mayContain(hash uint64) bool {
 	return isSet != 0
 }
 
-// listFilterKeys yields the key of each of records in a recordFilter.
-func (t *orderTable) listFilterKeys(records recordList) iter.Seq[uint64] {
-	return func(yield func(uint64) bool) {
-		if t.hasEntries {
-			for entry := range records.listEntries() {
-				if !yield(getFilterKey(entry)) {
-					return
-				}
-			}
-			return
+// addRecords takes entries if hasEntries is set, and otherwise the records of formats 3 and 4.
+func (f *recordFilter) addRecords(records recordList, hasEntries bool) {
+	if hasEntries {
+		for entry := range records.listEntries() {
+			f.addHash(hashFilterKey(getFilterKey(entry)))
 		}
-		for offset := 0; offset < len(records) && yield(records.getRecord(offset).getFilterKey()); {
-			offset += recordSize
-		}
+		return
+	}
+	for offset := 0; offset < len(records); offset += recordSize {
+		f.addHash(hashFilterKey(records.getRecord(offset).getFilterKey()))
 	}
 }
 
-// getFilter returns the filter of a generation, or nil if that has no record.
-func (t *orderTable) getFilter(account uint32, generationIndex int) *recordFilter {
-	if generation := t.getGeneration(account, generationIndex); generation.size > 0 {
-		return t.filters.getElement(int(generation.filterNumber - 1))
+// getFilter returns nil if account has never had a record.
+func (t *orderTable) getFilter(account uint32) *recordFilter {
+	if number := t.getLog(account).filterNumber; number > 0 {
+		return t.filters.getElement(int(number - 1))
 	}
 	return nil
 }
 
-// mayHaveRecord reports false only if no record of the generation has filterKey.
-func (t *orderTable) mayHaveRecord(account uint32, generationIndex int, filterKey uint64) bool {
-	filter := t.getFilter(account, generationIndex)
+func (t *orderTable) editFilter(account uint32) *recordFilter {
+	log := &t.editPage(account).logs[account%orderPageSize]
+	if log.filterNumber == 0 {
+		t.filters.addElement()
+		log.filterNumber = uint32(t.filters.length)
+	}
+	return t.filters.getElement(int(log.filterNumber - 1))
+}
+
+// mayHaveRecord reports false only if no record of account has filterKey.
+func (t *orderTable) mayHaveRecord(account uint32, filterKey uint64) bool {
+	filter := t.getFilter(account)
 	return filter != nil && filter.mayContain(hashFilterKey(filterKey))
 }

@@ -42,8 +42,9 @@ func (l recordList) findListEnd() uint64 {
 // orderEdit is a block's effect on an account's log. It holds none of the parent state's records. The log is the
 // parent's generations from index rotationCount on, followed by orderChange.added from firstAdded on.
 type orderEdit struct {
-	account       uint32
-	rotationCount int // at most 2
+	account          uint32
+	olderFilterIndex uint32 // in orderChange.olderFilters, after a rotation
+	rotationCount    int    // at most 2
 	// firstNewer is the offset in orderChange.added of the last rotation, or else firstAdded.
 	firstAdded, firstNewer int
 	digest                 chain.Hash
@@ -55,6 +56,8 @@ type orderChange struct {
 	edits       pagedList[orderEdit] // by account
 	added       recordList
 	pageDigests []chain.Hash // of all pages
+	// olderFilters holds the filter of the generation that remains after each rotation.
+	olderFilters []recordFilter
 	// hashedEditCount counts the edits that pageDigests covers.
 	hashedEditCount int
 	// chains holds the entries that their edits' digests lack, of which unhashedCount are the last edit's.
@@ -66,12 +69,12 @@ type orderChange struct {
 
 // reuseBuffers makes c, which is new, use the memory of spare.
 func (c *orderChange) reuseBuffers(spare *orderChange) {
-	*c = orderChange{edits: spare.edits, added: spare.added[:0], pageDigests: spare.pageDigests[:0], chains: spare.chains}
+	*c = orderChange{edits: spare.edits, added: spare.added[:0], pageDigests: spare.pageDigests[:0], olderFilters: spare.olderFilters[:0], chains: spare.chains}
 	c.edits.length = 0
 }
 
 func (t *orderTable) findRecord(account uint32, generationIndex int, query recordQuery) (orderRecord, bool) {
-	if !t.mayHaveRecord(account, generationIndex, query.pattern.getFilterKey()) {
+	if !t.mayHaveRecord(account, query.pattern.getFilterKey()) {
 		return 0, false
 	}
 	return t.readGeneration(account, generationIndex).findRecord(query)

@@ -38,13 +38,12 @@ type orderMatches struct {
 func (e *executor) loadMatches(edit *orderEdit) {
 	matches, parts := &e.matches, e.contents.Orders
 	matches.setRows(&e.contents, e.peekAccount(edit.account).Sent.Count)
-	for index := edit.rotationCount; index <= newerGeneration; index++ {
-		mayBeRecorded := func(part ledger.OrderPart) bool {
-			return e.parentOrders.mayHaveRecord(edit.account, index, getFilterKey(part.ID[:]))
-		}
-		if slices.ContainsFunc(parts, mayBeRecorded) {
-			matches.compareEntries(e.parentOrders.readGeneration(edit.account, index))
-		}
+	mayBeRecorded := false
+	for index := range parts {
+		mayBeRecorded = mayBeRecorded || e.parentOrders.mayHaveRecord(edit.account, getFilterKey(parts[index].ID[:]))
+	}
+	for index := edit.rotationCount; mayBeRecorded && index <= newerGeneration; index++ {
+		matches.compareEntries(e.parentOrders.readGeneration(edit.account, index))
 	}
 	matches.compareEntries(e.orders.added[edit.firstAdded:])
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/base/prefetch"
 	"github.com/bilvana/mixledger/internal/base/wire"
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
@@ -45,7 +46,7 @@ func (e *executor) prefetchOrders(upcoming []*candidate) {
 	if len(upcoming) > prefetch.Distance {
 		e.parentOrders.prefetchLog(upcoming[prefetch.Distance].account)
 		item := upcoming[prefetch.Distance/2]
-		e.parentOrders.prefetchFilters(item.account, getFilterKey(item.orderID[:]))
+		e.parentOrders.prefetchFilter(item.account, getFilterKey(item.orderID[:]))
 	}
 }
 
@@ -90,6 +91,8 @@ func (e *executor) rotateGenerations(edit *orderEdit, kept recordList) {
 		older = slices.Concat(e.parentOrders.readGeneration(edit.account, newerGeneration), older)
 	}
 	edit.rotationCount, edit.firstNewer, edit.digest = min(edit.rotationCount+1, 2), len(e.orders.added), hashGeneration(older)
+	edit.olderFilterIndex, e.orders.olderFilters = uint32(len(e.orders.olderFilters)), append(e.orders.olderFilters, recordFilter{})
+	e.orders.olderFilters[edit.olderFilterIndex].addRecords(older, e.summary.Format >= chain.Format5)
 }
 
 // selectKeptEntries returns the entries of older that belong to the lists with the latest entries. It keeps all of a

@@ -9,7 +9,7 @@ import (
 )
 
 // The order records of an account take 4.9 kB once it has made a few hundred payments, so they are in a file. Memory
-// holds 76 B for each account of a page that has any, a recordFilter for each generation, and the latest records:
+// holds 76 B for each account of a page with records, a recordFilter for each payer, and the latest records:
 //
 //	commit ──append──> orderPage.pending ──flush──> the page's region of the file
 
@@ -24,15 +24,15 @@ const olderGeneration, newerGeneration = 0, 1
 
 // orderGeneration describes the records in one slot: those in the file, followed by those in orderPage.pending.
 type orderGeneration struct {
-	size         uint32 // in bytes, of all of them
-	checksum     uint32 // of those in the file
-	filterNumber uint32 // 1 + the index in orderTable.filters, or 0
+	size     uint32 // in bytes, of all of them
+	checksum uint32 // of those in the file
 }
 
 // orderLog describes an account's records.
 type orderLog struct {
-	slots   [2]orderGeneration
-	horizon orderHorizon // that of the last such entry
+	slots        [2]orderGeneration
+	horizon      orderHorizon // that of the last such entry
+	filterNumber uint32       // 1 + the index in orderTable.filters, or 0
 }
 
 // getSize returns the bytes of both generations.
@@ -132,18 +132,16 @@ func (t *orderTable) getGeneration(account uint32, generationIndex int) *orderGe
 	return page.getSlot(page.findSlot(account, generationIndex))
 }
 
-// prefetchLog precedes prefetchFilters by a memory latency.
+// prefetchLog precedes prefetchFilter by a memory latency.
 func (t *orderTable) prefetchLog(account uint32) {
 	page := t.getPage(account)
 	prefetch.RequestValue(&page.logs[account%orderPageSize])
 	prefetch.RequestValue(page.digests.getDigest(account))
 }
 
-func (t *orderTable) prefetchFilters(account uint32, filterKey uint64) {
-	for index := range newerGeneration + 1 {
-		if filter := t.getFilter(account, index); filter != nil {
-			prefetch.RequestValue(filter.getLine(hashFilterKey(filterKey)))
-		}
+func (t *orderTable) prefetchFilter(account uint32, filterKey uint64) {
+	if filter := t.getFilter(account); filter != nil {
+		prefetch.RequestValue(filter.getLine(hashFilterKey(filterKey)))
 	}
 }
 
@@ -169,6 +167,7 @@ func (t *orderTable) commit(change *orderChange) {
 		if edit.rotationCount > 0 {
 			t.appendRecords(edit.account, newerGeneration, change.added[edit.firstAdded:edit.firstNewer])
 			t.rotateLog(edit.account)
+			*t.editFilter(edit.account) = change.olderFilters[edit.olderFilterIndex]
 		}
 		t.appendRecords(edit.account, newerGeneration, change.added[edit.firstNewer:end])
 	}
@@ -179,11 +178,12 @@ func (t *orderTable) commit(change *orderChange) {
 
 func (t *orderTable) prefetchCommit(change *orderChange, index int) {
 	t.prefetchLog(change.edits.getElement(index + 2*prefetch.Distance).account)
-	account := change.edits.getElement(index + prefetch.Distance).account
-	if filter := t.getFilter(account, newerGeneration); filter != nil {
-		pending := t.getPage(account).pending
-		prefetch.RequestValue(filter)
-		prefetch.RequestBytes(pending[len(pending):min(len(pending)+64, cap(pending))])
+	edit := change.edits.getElement(index + prefetch.Distance)
+	if added := change.added[edit.firstNewer:]; len(added) > orderIDSize {
+		t.prefetchFilter(edit.account, getFilterKey(added))
+	}
+	if pending := t.getPage(edit.account).pending; len(pending) < cap(pending) {
+		prefetch.RequestValue(&pending[:len(pending)+1][len(pending)])
 	}
 }
 
@@ -193,16 +193,9 @@ func (t *orderTable) appendRecords(account uint32, generationIndex int, records 
 	}
 	page := t.editPage(account)
 	slot := page.findSlot(account, generationIndex)
-	generation := page.getSlot(slot)
-	if generation.size += uint32(len(records)); generation.filterNumber == 0 {
-		t.filters.addElement()
-		generation.filterNumber = uint32(t.filters.length)
-	}
+	page.getSlot(slot).size += uint32(len(records))
 	t.totalSize += int64(len(records))
-	filter := t.filters.getElement(int(generation.filterNumber - 1))
-	for key := range t.listFilterKeys(records) {
-		filter.addHash(hashFilterKey(key))
-	}
+	t.editFilter(account).addRecords(records, t.hasEntries)
 	t.replacePending(page, page.pending.appendRun(slot, records))
 	if t.hasEntries {
 		return
@@ -224,9 +217,6 @@ func (t *orderTable) replacePending(page *orderPage, pending pendingList) {
 
 // rotateLog drops the older generation, and leaves its slot to the new one.
 func (t *orderTable) rotateLog(account uint32) {
-	if filter := t.getFilter(account, olderGeneration); filter != nil {
-		*filter = recordFilter{}
-	}
 	page := t.editPage(account)
 	dropped, kept := page.findSlot(account, olderGeneration), page.pending[:0]
 	for slot, records := range page.pending.listRuns() {

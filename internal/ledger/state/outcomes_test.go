@@ -236,9 +236,9 @@ func TestBothPartsFitAtTheLargestAccountCount(t *testing.T) {
 	entries := []ledger.SentEntry{{Transaction: transaction, Outcomes: ledger.OutcomeSummary{1}}, {Sequence: 1 << 34}}
 	confirmation := ledger.Confirmation{Proof: statement.GetProof(), Page: ledger.Page{Start: position, Sent: entries}}
 	sizes := map[string]int{
-		"statement":                               (&ledger.Answer{Height: position.Height, Statement: statement}).ComputeSize(false),
+		"statement": (&ledger.Answer{Height: position.Height, Statement: statement}).ComputeSize(false),
 		"confirmation with one later transaction": len(confirmation.AppendTo(nil, []ledger.Transaction{transaction})),
-		"second part":                             len(ledger.AppendSecondPart(nil, position.Height, make([]byte, wholeSize-len(statement.Path.Siblings)))),
+		"second part": len(ledger.AppendSecondPart(nil, position.Height, make([]byte, wholeSize-len(statement.Path.Siblings)))),
 	}
 	position = ledger.Checkpoint{Count: 10_000, Height: 2_000_000}
 	statement.Account = ledger.Account{Balance: 1 << 30, Sent: position, Received: position, Sequences: ledger.SequenceWindow{End: 14_000}}
