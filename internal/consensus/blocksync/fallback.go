@@ -30,6 +30,10 @@ type fallback struct {
 	tried    chain.Bitmap
 	// behindSince is zero unless the validator is behind, and no third of the stake has offered a snapshot.
 	behindSince time.Time
+	// firstDownload is the process's first of a snapshot that a third of the stake has offered. It falls below
+	// minSnapshotBytesPerSecond at firstDeadline, unless further chunks arrive.
+	firstDownload *download
+	firstDeadline time.Time
 }
 
 // getFallbackTimeout returns download.persistentTimeout of the snapshot. While the source of a turn is reachable, only
@@ -65,6 +69,13 @@ func (c *Client) findFallbackEpoch() (epoch uint32) {
 	return epoch
 }
 
+// isFirstDownloadFast reports whether a turn would only take bandwidth from a download. Faulty sources gain no more
+// time from that than from one turn.
+func (c *Client) isFirstDownloadFast() bool {
+	d := c.fallback.firstDownload
+	return d != nil && d.failureCount == 0 && !d.isComplete() && slices.Contains(c.downloads, d) && !c.config.HasReached(c.fallback.firstDeadline)
+}
+
 // updateFallback ends and starts turns. An offer gets one only once its roster is known.
 func (c *Client) updateFallback() {
 	f := &c.fallback
@@ -84,7 +95,7 @@ func (c *Client) updateFallback() {
 		}
 		f.download, f.deadline = nil, time.Time{}
 	}
-	if !c.isStalled() || !c.config.HasReached(f.deadline) {
+	if !c.isStalled() || !c.config.HasReached(f.deadline) || c.isFirstDownloadFast() {
 		return
 	}
 	var smallest protocol.SnapshotOffer

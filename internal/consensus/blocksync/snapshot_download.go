@@ -56,8 +56,14 @@ func (c *Client) storeSnapshotChunk(d *download, chunk *protocol.Chunk) error {
 			d.requests[index].expiry = c.config.GetTime().Add(d.getChunkTimeout())
 		}
 	}
-	if d == c.fallback.download {
-		c.fallback.deadline = c.fallback.deadline.Add(protocol.ChunkSize * time.Second / minSnapshotBytesPerSecond)
+	const chunkTime = protocol.ChunkSize * time.Second / minSnapshotBytesPerSecond
+	switch f := &c.fallback; {
+	case d == f.download:
+		f.deadline = f.deadline.Add(chunkTime)
+	case f.firstDownload == nil:
+		f.firstDownload, f.firstDeadline = d, c.config.GetTime().Add(chunkTime)
+	case d == f.firstDownload:
+		f.firstDeadline = f.firstDeadline.Add(chunkTime)
 	}
 	return c.writeChunk(d, chunk)
 }

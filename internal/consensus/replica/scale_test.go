@@ -11,6 +11,39 @@ import (
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
+// withholdFirstBlock makes every validator answer that it lacks block 1, as it does once that is coded.
+func (n *testNetwork) withholdFirstBlock() {
+	n.filter = func(_, _ chain.ValidatorID, message protocol.Message) bool {
+		if chunk, isChunk := message.(*protocol.Chunk); isChunk && chunk.Object.Kind == protocol.ObjectBlock && chunk.Object.Number == 1 {
+			*chunk = protocol.Chunk{ChunkRequest: chunk.ChunkRequest}
+		}
+		return true
+	}
+}
+
+func TestFastSnapshotDownloadIsNotDuplicated(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, 4, useLinks(getHomeLink), func(n *testNetwork) {
+		n.genesis.Parameters.SnapshotBlocks = 7
+		n.allocation = append(n.allocation, make(ledger.Allocation, 160_000)...)
+	})
+	n.runBlocks(8)
+	n.withholdFirstBlock()
+	withhold, node, receivedSize := n.filter, n.nodes[0], 0
+	n.filter = func(from, to chain.ValidatorID, message protocol.Message) bool {
+		if chunk, isChunk := message.(*protocol.Chunk); isChunk && chunk.Object.Kind == protocol.ObjectSnapshot {
+			receivedSize += len(chunk.Data)
+		}
+		return withhold(from, to, message)
+	}
+	node.link.downlinkBitsPerSecond = 10e6
+	node.restartWith(vfs.NewMemory())
+	n.runUntil(time.Minute, "the snapshot", func() bool { return node.slowPaths["snapshot installed"] > 0 })
+	if size := node.store.snapshots.GetOffer().Size; receivedSize != size {
+		t.Errorf("%d bytes were sent for a snapshot of %d", receivedSize, size)
+	}
+}
+
 // BenchmarkTwoMillionAccounts reports the CPU time of a snapshot's steps and of a restart, and the simulated time in which
 // an empty validator catches up over 20 Mbit/s. Disks are in memory, and no account has order records.
 func BenchmarkTwoMillionAccounts(b *testing.B) {
@@ -38,11 +71,7 @@ func BenchmarkTwoMillionAccounts(b *testing.B) {
 		b.ReportMetric(time.Since(start).Seconds(), "snapshot-s")
 		b.ReportMetric(size/1e6, "snapshot-MB")
 
-		// The empty blocks of this chain would arrive before the snapshot.
-		n.filter = func(_, _ chain.ValidatorID, message protocol.Message) bool {
-			request, isRequest := message.(*protocol.ChunkRequest)
-			return !isRequest || request.Object.Kind != protocol.ObjectBlock || request.Object.Number != 1
-		}
+		n.withholdFirstBlock()
 		node.link.downlinkBitsPerSecond = downlinkBitsPerSecond
 		node.restartWith(vfs.NewMemory())
 		start = n.now
