@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 )
 
 func TestOnlyAnEarlyFirstBlockAfterAHaltIsAnnounced(t *testing.T) {
@@ -43,6 +44,35 @@ func TestOnlyAnEarlyFirstBlockAfterAHaltIsAnnounced(t *testing.T) {
 				}
 				if announcedCount != testCase.expectedCount {
 					t.Errorf("the phone got %d announcements, expected %d", announcedCount, testCase.expectedCount)
+				}
+			})
+		})
+	}
+}
+
+func TestHeaderIsRepeatedOnlyIfThePhoneReportsItsLossAfterItsFrame(t *testing.T) {
+	const interval = 10 * time.Second
+	for name, testCase := range map[string]struct {
+		// The first slot's frame leaves soon after commitOffset, and the next packet arrives at 9.5 s.
+		commitOffset  time.Duration
+		expectedCount int
+	}{"lost frame": {3 * time.Second, 2}, "late frame": {8500 * time.Millisecond, 1}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				network := startNetwork(t, 3, chain.ScheduleSlotted, nil)
+				phone := network.connectPhone(entryID)
+				network.advanceTo(interval + testCase.commitOffset)
+				network.commitBlock()
+				network.advanceTo(2*interval - 500*time.Millisecond)
+				if count := len(phone.takeFrames()); count == 0 {
+					t.Fatal("the first slot had no frame")
+				}
+				network.getMixer(entryID).HandleFrame(phone, message.Uplink{Kind: message.UplinkDirectory}.Encode())
+				network.advanceTo(2*interval + 3*time.Second)
+				network.commitBlock()
+				network.advanceTo(2*interval + 9*time.Second)
+				if count := len(phone.takeFrames()); count != testCase.expectedCount {
+					t.Errorf("the phone got %d frames, expected %d", count, testCase.expectedCount)
 				}
 			})
 		})
