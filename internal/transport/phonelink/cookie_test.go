@@ -17,7 +17,7 @@ func TestForgedFloodBlocksNeitherStatusRequestsNorLookups(t *testing.T) {
 				responses <- datagram.Data
 			}
 		}
-		for index := range 8 * maxUnverifiedHosts {
+		for index := range 16 * maxUnverifiedHosts {
 			source := netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 1, byte(index >> 8), byte(index)}), 1)
 			f.server.HandleDatagram(udp.Datagram{Address: source, Data: NewStatusRequest(false)})
 			f.takeDown()

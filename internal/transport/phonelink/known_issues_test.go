@@ -12,7 +12,7 @@ import (
 
 // A validator computes the lead spread of its handshake responses from SessionCount + QueuedRequestCount.
 func TestKnownIssueFloodOfOneHostMakesAnEntryBusy(t *testing.T) {
-	const requestsPerStep, step, duration, maxIdleCount = 80, 10 * time.Millisecond, 2 * time.Second, 1500
+	const requestsPerStep, step, duration, maxIdleCount = 160, 10 * time.Millisecond, 2 * time.Second, 1500
 	runFixture(t, func(f *fixture) {
 		f.server.config.Send = func(udp.Datagram) {}
 		junk := make([]byte, initiationSize)

@@ -18,7 +18,7 @@ const (
 	// maxQueuedRequests is four times the phones of one failed entry at five times the design load.
 	maxQueuedRequests = 16384
 	maxPortRequests   = 64
-	// maxUnverifiedHosts bounds one turn of all hosts to half a second.
+	// maxUnverifiedHosts bounds one turn of all hosts to a quarter of a second.
 	maxUnverifiedHosts = 1024
 	// maxBatchSize is the number of lanes of the widest X25519 kernel.
 	maxBatchSize = 8
@@ -26,8 +26,8 @@ const (
 	maxRequestAge = 1500 * time.Millisecond
 	// A request, valid or not, costs twice the time that it took, within these bounds. Requests therefore leave the
 	// sessions half of a core of any speed, after a burst that costs requestBurstTime.
-	minRequestCost, maxRequestCost = 500 * time.Microsecond, 20 * time.Millisecond
-	requestBurstTime               = 4096 * minRequestCost
+	minRequestCost, maxRequestCost = 250 * time.Microsecond, 20 * time.Millisecond
+	requestBurstTime               = 8192 * minRequestCost
 )
 
 // request is an initiation, a lookup request or a status request.

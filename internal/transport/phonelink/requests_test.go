@@ -31,7 +31,7 @@ func TestCloseKeepsTheTokensSessionAndRateLimit(t *testing.T) {
 
 // The flood has four times the rate that the server answers. It cannot read the server's datagrams.
 func TestRequestFloodDoesNotKeepAPhoneFromConnecting(t *testing.T) {
-	const requestsPerStep, step = 80, 10 * time.Millisecond
+	const requestsPerStep, step = 160, 10 * time.Millisecond
 	for name, getSource := range map[string]func(index int) netip.AddrPort{
 		"one socket": func(int) netip.AddrPort { return otherAddress },
 		"same host":  func(int) netip.AddrPort { return netip.AddrPortFrom(phoneAddress.Addr(), 9) },
