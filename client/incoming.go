@@ -173,8 +173,10 @@ func (w *wallet) applyArrivals(packet uint64, header certifiedHeader, arrivals *
 	}
 	w.clock.addAnchor(clockAnchor{arrivals.Height, header.proof.Header.Slot})
 	if w.startSearch(end, arrivals.Height); w.failure == nil {
+		incomingFrom := w.queries.incomingFrom
 		w.startIncomingReading(packet, end, arrivals.Height, w.config.Network.genesis.GetSlotStart(header.proof.Header.Slot))
 		w.applyReceivedPage(packet, &arrivals.Page)
+		w.queries.incomingFrom = incomingFrom // The block can be an earlier one, and the next packets must show further arrivals.
 	}
 	return w.failure
 }

@@ -225,12 +225,15 @@ func TestSellerOfALargeNetworkSeesAnArrivalWithinOneSlot(t *testing.T) {
 		seller, buyer := n.connectPhone(1, lossless), n.connectPhone(0, lossless)
 		poll := func(duration time.Duration, isDone func() bool) {
 			for end := time.Now().Add(duration); time.Now().Before(end) && !isDone(); time.Sleep(time.Second) {
-				n.Require(seller.RequestIncoming())
+				if !seller.GetBalance().QueryPending {
+					n.Require(seller.RequestIncoming())
+				}
 			}
 		}
-		// The payments fall into each phase of the seller's first and second parts.
+		poll(4*slotLength, func() bool { return false })
+		// The payments follow each other at once, and then fall into each phase of the seller's first and second parts.
 		for index := range 8 {
-			poll(time.Duration(4+index/2)*slotLength, func() bool { return false })
+			poll(time.Duration(2*(index/2))*slotLength, func() bool { return false })
 			key, amount, timeout := fmt.Sprint(index), uint64(10+index), 2*time.Second
 			if index%2 == 1 {
 				n.loseAnswer(1, 0, ledger.IsArrivals)
