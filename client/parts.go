@@ -18,6 +18,8 @@ const (
 	partsKey = "parts"
 
 	maxFirstParts = 16
+	// maxPartWait is the number of packets after which a carried first part takes one for its second part.
+	maxPartWait = 4
 )
 
 // partRecord is the stored form of a firstPart.
@@ -37,9 +39,8 @@ type partRecord struct {
 type firstPart struct {
 	partRecord
 	// packet is the one that it answers, or 0 in an earlier session.
-	packet    uint64
-	isGuarded bool
-	// duePacket is the first packet that the part may take from other requests.
+	packet uint64
+	// duePacket, until a request has asked for the second part, is the first packet that it may take from others.
 	duePacket uint64
 	// endPacket, unless it is 0, is the first packet that must not ask for the second part.
 	endPacket uint64
@@ -83,39 +84,36 @@ func (w *wallet) stageParts() {
 	}
 }
 
-// encodeDuePart returns the request for a second part that no other request has asked for in time, or nil. It leaves every other
-// packet to the others.
+// encodeDuePart returns a carried request for a second part, or nil. With many codes, its next turn would come after the exits
+// have dropped that height. It leaves every other packet to the others.
 func (w *wallet) encodeDuePart(isHalted bool) []byte {
 	state, packet := &w.parts, w.packets.last
 	state.waiting = slices.DeleteFunc(state.waiting, func(part *firstPart) bool {
 		return part.endPacket != 0 && part.endPacket+requestLifetimePackets < packet
 	})
 	index := slices.IndexFunc(state.waiting, func(part *firstPart) bool {
-		return part.packet != 0 && part.isOpen(packet) && part.duePacket <= packet && packet <= part.packet+requestLifetimePackets
+		return part.Group != outbox.OwnGroup && part.isOpen(packet) && packet >= part.duePacket && part.duePacket != 0
 	})
-	if index < 0 || isHalted || w.isInOutage() || packet == state.takenPacket+1 {
+	if index < 0 || isHalted || packet == state.takenPacket+1 {
 		return nil
 	}
 	part := state.waiting[index]
-	sent := &sentRequest{packet: packet, group: part.Group, request: part.Request, transactions: part.Transactions, isGuarded: part.isGuarded}
-	if state.takenPacket = packet; sent.isGuarded {
-		w.link.RouteToGuard(packet)
-	}
-	w.packets.sent = append(w.packets.sent, sent)
-	return w.addSelector(sent, part, sent.group == outbox.OwnGroup && len(sent.transactions) > 0)
+	sent := &sentRequest{packet: packet, group: part.Group, request: part.Request, transactions: part.Transactions}
+	state.takenPacket, w.packets.sent = packet, append(w.packets.sent, sent)
+	return w.addSelector(sent, part)
 }
 
-// addSelector returns the request of sent with the height of part. An own submission becomes a query for the same path if
-// mustBeQuery is set, or if it has no room.
-func (w *wallet) addSelector(sent *sentRequest, part *firstPart, mustBeQuery bool) []byte {
+// addSelector returns the request of sent with the height of part. An own list that leaves no room for that becomes a query for
+// the same path.
+func (w *wallet) addSelector(sent *sentRequest, part *firstPart) []byte {
 	selector := ledger.SelectHeight(part.Height)
-	if mustBeQuery || len(selector.AddTo(sent.request)) > message.MaxRequestSize {
+	if part.duePacket = 0; len(selector.AddTo(sent.request)) > message.MaxRequestSize {
 		if sent.group != outbox.OwnGroup { // Only a forged part names a carried request that is so long.
 			return sent.request
 		}
 		sent.request, sent.transactions = w.newBalanceQuery().Sign(w.config.Network.genesis.ID(), w.key), nil
 	}
-	sent.hasSelector, part.duePacket = true, sent.packet+outbox.ReplyLag+1
+	sent.hasSelector = true
 	return selector.AddTo(sent.request)
 }
 
@@ -125,7 +123,7 @@ func (w *wallet) selectPart(request []byte) []byte {
 	sent.request = request
 	for _, part := range w.parts.waiting {
 		if part.isOpen(sent.packet) && part.Group == sent.group && bytes.Equal(part.Request, request) {
-			return w.addSelector(sent, part, false)
+			return w.addSelector(sent, part)
 		}
 	}
 	// A selector on each resend of a transaction would show an exit that the first packet was dropped.
@@ -200,7 +198,7 @@ func (w *wallet) addFirstPart(sent *sentRequest, height uint64, data []byte) err
 		}
 	}
 	state, record := &w.parts, partRecord{sent.group, sent.request, sent.transactions, height, slices.Clone(data), nil, w.history.nextNumber}
-	part := &firstPart{partRecord: record, packet: sent.packet, isGuarded: sent.isGuarded, duePacket: sent.packet + outbox.ReplyLag + 1}
+	part := &firstPart{partRecord: record, packet: sent.packet, duePacket: sent.packet + maxPartWait}
 	state.waiting = append(slices.Delete(state.waiting, 0, max(len(state.waiting)+1-maxFirstParts, 0)), part)
 	return w.awaitHeader(sent.packet, height, func(header certifiedHeader) error {
 		part.Header = header.encode()
