@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/wallet/connection"
 )
 
@@ -13,7 +14,7 @@ const (
 	causeNotConnected = "not_connected" // the phone sent no packet in the slot
 	causeQueued       = "queued"        // the packet left without the payment
 	causeLateHandoff  = "late_handoff"  // the exit answered, but the block did not hold the transaction
-	causeSlowReply    = "slow_reply"    // the outcome arrived in the slot, but after slowReplyPercent of it
+	causeSlowReply    = "slow_reply"    // the outcome arrived in the slot, but after slowReplyPercent of it and the cohorts' span
 )
 
 const slowReplyPercent = 55
@@ -35,7 +36,8 @@ type paymentTimes struct{ offeredAt, signedAt, finalAt time.Time }
 
 // listLostSlots returns the cause of each slot that passed between the offer and the outcome without proving it.
 // The phone's client is closed.
-func (l *packetLog) listLostSlots(times paymentTimes, interval time.Duration) (causes []string) {
+func (l *packetLog) listLostSlots(times paymentTimes, parameters *chain.Parameters) (causes []string) {
+	interval := parameters.BlockInterval
 	first, _ := slices.BinarySearchFunc(l.reports, times.offeredAt, func(r connection.PacketReport, at time.Time) int {
 		return r.PreparedAt.Compare(at)
 	})
@@ -49,7 +51,7 @@ func (l *packetLog) listLostSlots(times paymentTimes, interval time.Duration) (c
 		}
 		previous = report.PreparedAt
 		switch elapsed := times.finalAt.Sub(report.BoundaryAt); {
-		case elapsed < interval*slowReplyPercent/100:
+		case elapsed < interval*slowReplyPercent/100+parameters.GetCohortSpan():
 			return causes
 		case report.Fate == connection.FateLateRequest:
 			causes = append(causes, string(report.Fate))
@@ -80,6 +82,6 @@ func (w *worker) attributeLostSlots(outcomes []Outcome, loadStart time.Time) {
 		// could not carry it.
 		times := paymentTimes{getTime(outcome.AcceptedMs + 1), getTime(outcome.SignedMs), getTime(outcome.LatencyMs)}
 		packets := &w.getPhone(int(payment.Sender)).packets
-		outcome.LostSlots = packets.listLostSlots(times, w.genesis.Parameters.BlockInterval)
+		outcome.LostSlots = packets.listLostSlots(times, &w.genesis.Parameters)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/wallet/connection"
 )
 
@@ -32,7 +33,7 @@ func TestLostSlotsHaveTheirPacketsCauses(t *testing.T) {
 		{61, 78, 83, []string{causeQueued}},
 	} {
 		times := paymentTimes{getTime(test.offered), getTime(test.signed), getTime(test.final)}
-		if causes := log.listLostSlots(times, 10*time.Second); !slices.Equal(causes, test.expected) {
+		if causes := log.listLostSlots(times, new(chain.GetDefaultParameters(""))); !slices.Equal(causes, test.expected) {
 			t.Errorf("%+v: causes are %v", test, causes)
 		}
 	}
