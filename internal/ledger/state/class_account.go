@@ -39,13 +39,16 @@ const groupRowCount = 2048
 
 func (accountClass) executeTransactions(run *executor, items []*candidate) []*candidate {
 	items = slices.DeleteFunc(items, run.hasReplacedKey)
+	for index := -logDistance; index < 0; index++ {
+		run.prefetchOrders(items, index)
+	}
 	for start, end := 0, 0; start < len(items); start = end {
 		for rowCount := 0; end < len(items) && rowCount < groupRowCount; end++ {
 			rowCount += max(int(items[end].rowCount), 1)
 		}
 		run.preloadAccounts(items[start:end])
 		for index, item := range items[start:end] {
-			run.prefetchOrders(items[start+index:])
+			run.prefetchOrders(items, start+index)
 			run.decodeTransaction(item)
 			if sender := run.peekAccount(item.account); run.summary.Format >= chain.Format5 {
 				run.advanceHorizon(sender)

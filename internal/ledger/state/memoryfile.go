@@ -30,3 +30,5 @@ func (f memoryFile) WriteAt(data []byte, offset int64) (count int, _ error) {
 }
 
 func (memoryFile) Close() error { return nil }
+
+func (memoryFile) Prefetch(_, _ int64) {}

@@ -32,6 +32,8 @@ type ScratchFile interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
+	// Prefetch may start to load a range into the cache, and does not wait for it.
+	Prefetch(offset, size int64)
 }
 
 // Storage lets a State keep its order records on disk. A State with a nil Storage keeps them in memory.
@@ -167,19 +169,16 @@ func (t *orderTable) readGeneration(account uint32, generationIndex int) recordL
 
 func (t *orderTable) loadGeneration(account uint32, generationIndex int, buffer recordList) (recordList, error) {
 	page := t.getPage(account)
-	id, offset := slotID{int(account / orderPageSize), page.findSlot(account, generationIndex)}, page.regionEnd-regionSize
+	id := slotID{int(account / orderPageSize), page.findSlot(account, generationIndex)}
 	t.buffer = t.buffer[:0]
 	for slot, records := range page.pending.listRuns() {
 		if slot == id.slot {
 			t.buffer = append(t.buffer, records...)
 		}
 	}
-	for _, size := range page.regionSizes[:id.slot] {
-		offset += int64(size)
-	}
 	storedSize := int(page.getSlot(id.slot).size) - len(t.buffer)
 	records := slices.Grow(buffer, storedSize+len(t.buffer))[:min(storedSize, maxRegionShare)]
-	if err := t.readBytes(records, offset); err != nil {
+	if err := t.readBytes(records, page.findOffset(id.slot)); err != nil {
 		return nil, err
 	}
 	records, err := t.completeStored(id, records, storedSize)
@@ -187,6 +186,23 @@ func (t *orderTable) loadGeneration(account uint32, generationIndex int, buffer 
 		return nil, err
 	}
 	return append(records, t.buffer...), nil
+}
+
+// findOffset returns the file offset of a slot's part of the region.
+func (p *orderPage) findOffset(slot int) int64 {
+	offset := p.regionEnd - regionSize
+	for _, size := range p.regionSizes[:slot] {
+		offset += int64(size)
+	}
+	return offset
+}
+
+// prefetchRecords starts the read of account's part of the region, so that the disk serves many reads at once.
+func (t *orderTable) prefetchRecords(account uint32) {
+	page, slot := t.getPage(account), 2*int(account%orderPageSize)
+	if size := int64(page.regionSizes[slot]) + int64(page.regionSizes[slot+1]); size > 0 {
+		t.file.Prefetch(page.findOffset(slot), size)
+	}
 }
 
 // runRead reports whether read has succeeded. After a failure it replaces the table and calls read again, and sets

@@ -235,3 +235,38 @@ func TestRotationRebuildsTheFilterFromTheRemainingOrders(t *testing.T) {
 		t.Errorf("%d remembered and %d dropped orders pass the filter, expected all and few", passedCounts[true], passedCounts[false])
 	}
 }
+
+// prefetchCheckingFile counts the reads of ranges that were not prefetched.
+type prefetchCheckingFile struct {
+	ScratchFile
+	ranges                  [][2]int64
+	readCount, waitingCount int
+}
+
+func (f *prefetchCheckingFile) Prefetch(offset, size int64) {
+	f.ranges = append(f.ranges, [2]int64{offset, offset + size})
+}
+
+func (f *prefetchCheckingFile) ReadAt(data []byte, offset int64) (int, error) {
+	if f.readCount++; !slices.ContainsFunc(f.ranges, func(r [2]int64) bool { return r[0] <= offset && offset+int64(len(data)) <= r[1] }) {
+		f.waitingCount++
+	}
+	return f.ScratchFile.ReadAt(data, offset)
+}
+
+func TestReadsOfSinglePaymentsAreStartedAhead(t *testing.T) {
+	const accountCount = logDistance + orderPageSize
+	f := newFixture(t, accountCount, 1000)
+	f.commitBlock(f.signSingles(0, accountCount, 24)...)
+	f.state.FlushOrders()
+	file := &prefetchCheckingFile{ScratchFile: f.state.orders.file}
+	f.state.orders.file, f.saltCount = file, 0
+	var repeats []ledger.Transaction
+	for account := range uint32(accountCount) {
+		repeats = append(repeats, f.signSingles(account, account+1, 1)...)
+		f.saltCount += 23
+	}
+	if f.executeBatches(testMaxBodyBytes, f.checkTransactions(repeats...)); file.readCount < accountCount/2 || file.waitingCount > 0 {
+		t.Errorf("%d of %d reads were not prefetched, expected none of many", file.waitingCount, file.readCount)
+	}
+}

@@ -41,12 +41,27 @@ func (e *executor) addEntry(edit *orderEdit, id ledger.OrderID, body []byte) {
 	chains.addExtension(&edit.digest, &e.orders.unhashedCount, append(chains.entries, e.orders.added[start:]...))
 }
 
-// prefetchOrders loads into the CPU's cache what the later ones of upcoming read of their logs.
-func (e *executor) prefetchOrders(upcoming []*candidate) {
-	if len(upcoming) > prefetch.Distance {
-		e.parentOrders.prefetchLog(upcoming[prefetch.Distance].account)
-		item := upcoming[prefetch.Distance/2]
-		e.parentOrders.prefetchFilter(item.account, getFilterKey(item.orderID[:]))
+// The distances, in transactions, by which the stages of prefetchOrders precede the execution. The last takes about half a
+// millisecond, and covers ten reads of the disk.
+const (
+	recordsDistance = 256
+	filterDistance  = recordsDistance + prefetch.Distance
+	logDistance     = filterDistance + prefetch.Distance
+)
+
+// prefetchOrders requests what the items after index read of their logs. index runs from -logDistance on.
+func (e *executor) prefetchOrders(items []*candidate, index int) {
+	table := e.parentOrders
+	if ahead := index + logDistance; ahead < len(items) {
+		table.prefetchLog(items[ahead].account)
+	}
+	if ahead := index + filterDistance; ahead >= 0 && ahead < len(items) {
+		table.prefetchFilter(items[ahead].account, getFilterKey(items[ahead].orderID[:]))
+	}
+	if ahead := index + recordsDistance; ahead >= 0 && ahead < len(items) && items[ahead].amount != 0 {
+		if item := items[ahead]; table.mayHaveRecord(item.account, getFilterKey(item.orderID[:])) {
+			table.prefetchRecords(item.account)
+		}
 	}
 }
 

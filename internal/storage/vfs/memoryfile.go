@@ -167,3 +167,5 @@ func (f *memoryFile) Close() error {
 	f.isClosed = true
 	return nil
 }
+
+func (*memoryFile) Prefetch(_, _ int64) {}

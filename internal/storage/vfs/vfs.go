@@ -41,6 +41,8 @@ type File interface {
 	// Sync makes earlier writes and truncations durable. After an error their
 	// durability is unknown, even if a later Sync succeeds.
 	Sync() error
+	// Prefetch may start to load a range into the cache, and does not wait for it.
+	Prefetch(offset, size int64)
 }
 
 // TemporarySuffix ends the name of a file that WriteFileAtomic has not yet renamed.
