@@ -47,8 +47,11 @@ type orderRow struct {
 
 // overlaps reports whether at most one of the two rows may be paid.
 func (r *orderRow) overlaps(other *orderRow) bool {
-	return r.id == other.id && (!r.isList || !other.isList ||
-		r.Recipient == other.Recipient && r.offset < other.offset+other.Amount && other.offset < r.offset+r.Amount)
+	return r.id == other.id && r.overlapsWithinID(other)
+}
+
+func (r *orderRow) overlapsWithinID(other *orderRow) bool {
+	return !r.isList || !other.isList || r.Recipient == other.Recipient && r.offset < other.offset+other.Amount && other.offset < r.offset+r.Amount
 }
 
 // orderHorizon says that a log has every order of the sent entries from start on, which keyPrefix's key signed.
@@ -80,27 +83,34 @@ func (e orderEntry) getBody() []byte {
 	return e[orderIDSize+sizeLength:]
 }
 
-// readHeader returns the flags and the sent entry's index of an order's entry.
-func (e orderEntry) readHeader() (flags uint8, sentIndex uint64) {
-	reader := wire.NewReader(e.getBody())
-	return reader.Uint8(), reader.Uvarint()
-}
-
-func (e orderEntry) listRows() iter.Seq[orderRow] {
-	return func(yield func(orderRow) bool) {
-		reader := wire.NewReader(e.getBody())
-		row := orderRow{id: e.getID(), isList: reader.Uint8()&entryIsList != 0, sentIndex: reader.Uvarint()}
-		for reader.Len() > 0 && reader.Err() == nil {
-			value := reader.Uvarint()
-			row.Recipient, row.state, row.Amount = uint32(value/rowStateCount), rowState(value%rowStateCount), reader.Uvarint()
-			if row.isList {
-				row.offset = reader.Uvarint()
-			}
-			if !yield(row) {
-				return
-			}
+// readVarint returns the varint at offset of data and the offset after it. It takes a third of the time of a
+// wire.Reader, and validates nothing: a log's digest has.
+func readVarint(data []byte, offset int) (value uint64, end int) {
+	for shift := uint(0); offset < len(data); shift += 7 {
+		octet := data[offset]
+		if value, offset = value|uint64(octet&0x7f)<<(shift%64), offset+1; octet < 0x80 {
+			break
 		}
 	}
+	return value, offset
+}
+
+// readHeader returns the flags and the sent entry's index of an order's entry, and the offset of its first row.
+func (e orderEntry) readHeader() (flags, sentIndex uint64, offset int) {
+	_, offset = readVarint(e, orderIDSize)
+	flags, offset = readVarint(e, offset)
+	sentIndex, offset = readVarint(e, offset)
+	return flags, sentIndex, offset
+}
+
+// readRow completes row, whose isList is set, from the row at offset. It returns the offset of the next row.
+func (e orderEntry) readRow(row *orderRow, offset int) int {
+	value, offset := readVarint(e, offset)
+	row.Recipient, row.state = uint32(value/rowStateCount), rowState(value%rowStateCount)
+	if row.Amount, offset = readVarint(e, offset); row.isList {
+		row.offset, offset = readVarint(e, offset)
+	}
+	return offset
 }
 
 func (e orderEntry) readHorizon() orderHorizon {

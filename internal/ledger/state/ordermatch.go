@@ -77,35 +77,49 @@ func (m *orderMatches) setRows(contents *ledger.UnsignedTransaction, sentIndex u
 }
 
 func (m *orderMatches) compareEntries(records recordList) {
+	var recorded orderRow
+	var rows []*rowMatch // those with recorded.id
 	for entry := range records.listEntries() {
 		if m.firstBytes>>(entry[0]%64)&1 == 0 {
 			continue
 		}
-		id := entry.getID()
-		first, found := slices.BinarySearchFunc(m.disjoint, id, func(row *rowMatch, id ledger.OrderID) int { return bytes.Compare(row.id[:], id[:]) })
-		if !found {
+		isNewID := entry.getID() != recorded.id
+		if isNewID {
+			recorded.id, rows = entry.getID(), m.findRows(entry.getID())
+		}
+		if len(rows) == 0 {
 			continue
 		}
-		flags, _ := entry.readHeader()
-		m.noteEntry(id, flags&entryStartsList != 0)
-		rows := m.disjoint[first:]
-		rows = rows[:sort.Search(len(rows), func(index int) bool { return rows[index].id != id })]
-		for recorded := range entry.listRows() {
+		flags, sentIndex, offset := entry.readHeader()
+		if isNewID || flags&entryStartsList != 0 {
+			m.noteEntry(recorded.id, flags&entryStartsList != 0)
+		}
+		for recorded.isList, recorded.sentIndex, recorded.offset = flags&entryIsList != 0, sentIndex, 0; offset < len(entry); {
+			offset = entry.readRow(&recorded, offset)
 			compareRecorded(rows, &recorded)
 		}
 	}
 }
 
+// findRows returns the part of m.disjoint that has id.
+func (m *orderMatches) findRows(id ledger.OrderID) []*rowMatch {
+	first, _ := slices.BinarySearchFunc(m.disjoint, id, func(row *rowMatch, id ledger.OrderID) int { return bytes.Compare(row.id[:], id[:]) })
+	rows := m.disjoint[first:]
+	return rows[:sort.Search(len(rows), func(index int) bool { return rows[index].id != id })]
+}
+
 // compareRecorded updates the rows that overlap recorded. They are consecutive in rows, which have its ID.
 func compareRecorded(rows []*rowMatch, recorded *orderRow) {
-	first := sort.Search(len(rows), func(index int) bool {
-		row := rows[index]
-		return !row.isList || !recorded.isList || row.Recipient > recorded.Recipient ||
-			row.Recipient == recorded.Recipient && row.offset+row.Amount > recorded.offset
-	})
-	for _, row := range rows[first:] {
+	if len(rows) > 1 {
+		rows = rows[sort.Search(len(rows), func(index int) bool {
+			row := rows[index]
+			return !row.isList || !recorded.isList || row.Recipient > recorded.Recipient ||
+				row.Recipient == recorded.Recipient && row.offset+row.Amount > recorded.offset
+		}):]
+	}
+	for _, row := range rows {
 		switch {
-		case !row.overlaps(recorded):
+		case !row.overlapsWithinID(recorded):
 			return
 		case recorded.state == rowPaid:
 			row.isPaid, row.isConflicting = row.isPaid || row.Output == recorded.Output && row.offset == recorded.offset, true

@@ -137,7 +137,7 @@ type listEnd struct {
 func findLatestLists(generations ...recordList) (latest []listEnd) {
 	for _, records := range generations {
 		for entry := range records.listEntries() {
-			flags, sentIndex := entry.readHeader()
+			flags, sentIndex, _ := entry.readHeader()
 			if entry.isHorizon() || flags&entryIsList == 0 {
 				continue
 			}

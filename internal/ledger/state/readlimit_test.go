@@ -88,3 +88,34 @@ func TestRotationsAndRowsOfTheBlockAreCharged(t *testing.T) {
 		t.Errorf("the longest lists of a new account are charged %d bytes, expected more than a chunk's %d", size, maxChunkReadSize)
 	}
 }
+
+// BenchmarkRepeatedListIDs executes a block of accounts that have filled their logs with one list, and repeat its ID.
+func BenchmarkRepeatedListIDs(b *testing.B) {
+	const partRowCount = 110
+	for name, sizes := range map[string]struct{ accountCount, partCount int }{"Charged": {1000, 500}, "Free": {4000, 12}} {
+		b.Run(name, func(b *testing.B) {
+			f, rows := newFixture(b, sizes.accountCount, 1000), make([]orderRow, partRowCount)
+			var records recordList
+			for part := range sizes.partCount {
+				for index := range rows {
+					rows[index] = orderRow{Output: ledger.Output{Recipient: uint32(100_000 + part*partRowCount + index), Amount: 500}, isList: true}
+				}
+				records = wire.AppendSized(append(records, 1, 0, 0, 0, 0, 0, 0), appendOrderBody(nil, false, rows))
+			}
+			var transactions []ledger.Transaction
+			for account := range uint32(sizes.accountCount) {
+				f.state.orders.appendRecords(account, olderGeneration, records)
+				f.state.FlushOrders()
+				for range freeReadCount {
+					order := newSingle(1, 1, 1)
+					order.Account = account
+					transactions = append(transactions, f.signNext(ledger.UnsignedTransaction(order)))
+				}
+			}
+			batch := f.checkTransactions(transactions...)
+			for b.Loop() {
+				b.ReportMetric(float64(f.executeBatches(testMaxBodyBytes, batch).TransactionCount), "transactions")
+			}
+		})
+	}
+}
