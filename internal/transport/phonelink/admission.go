@@ -86,7 +86,7 @@ func (s *Server) answerInitiation(id initiationID, initiation request, exchange 
 		now := time.Now()
 		s.pending.add(&pendingHandshake{
 			id: id, response: response, deviceKey: deviceKey, respondedAt: now, tokenExpiry: now.Add(expiry.Sub(initiation.networkTime)),
-			link:      &channel{sendCipher: newSessionCipher(sendState), receiveCipher: newSessionCipher(receiveState), index: index},
+			link:      &channel{sendKeys: newSessionKeys(sendState.UnsafeKey()), receiveKeys: newSessionKeys(receiveState.UnsafeKey()), index: index},
 			authority: authority,
 		})
 		s.handshakeCount++

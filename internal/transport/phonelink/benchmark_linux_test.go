@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/crypto/chacha20poly1305"
 	"golang.org/x/sys/unix"
 
 	"github.com/bilvana/mixledger/internal/base/gridtimer"
@@ -65,7 +64,7 @@ func (e *loadedEntry) addSessions() {
 		var key [32]byte
 		binary.BigEndian.PutUint32(key[:], index)
 		link, now := &channel{index: index}, time.Now()
-		link.sendCipher, link.receiveCipher, link.lastHeard = must(chacha20poly1305.New(key[:])), must(chacha20poly1305.New(key[:])), now
+		link.sendKeys, link.receiveKeys, link.lastHeard = newSessionKeys(key), newSessionKeys(key), now
 		from := path{e.sockets[index%phoneSocketCount].LocalAddress(), e.address.Addr()}
 		pending := &pendingHandshake{id: initiationID{from: from}, link: link, deviceKey: key, respondedAt: now.Add(-time.Second), tokenExpiry: now.Add(time.Hour)}
 		e.server.advanceSession(now, e.server.confirmHandshake(now, pending, packet{kind: typeFrame}))
@@ -75,7 +74,7 @@ func (e *loadedEntry) addSessions() {
 func (e *loadedEntry) addPhones() {
 	for index := range uint32(loadPhoneCount) {
 		peer := e.server.byIndex[index].active
-		link := &Link{channel: channel{sendCipher: peer.receiveCipher, receiveCipher: peer.sendCipher, index: index, isPhone: true}}
+		link := &Link{channel: channel{sendKeys: peer.receiveKeys, receiveKeys: peer.sendKeys, index: index, isPhone: true}}
 		link.channel.rtt.Reset(time.Second, time.Second)
 		e.links = append(e.links, link)
 	}

@@ -1,7 +1,6 @@
 package phonelink
 
 import (
-	"crypto/cipher"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -66,8 +65,8 @@ type outgoingFrame struct {
 // retransmitted frame gives an unambiguous RTT sample. A frame is identified by the
 // counter of its first datagram.
 type channel struct {
-	sendCipher, receiveCipher cipher.AEAD
-	nonce                     [chacha20poly1305.NonceSize]byte
+	sendKeys, receiveKeys sessionKeys
+	nonce                 [chacha20poly1305.NonceSize]byte
 	// index addresses the session on the server. Only the phone's datagrams carry it.
 	index    uint32
 	isPhone  bool

@@ -132,7 +132,7 @@ func (h *Handshake) Finish(now time.Time, datagram []byte, previous *Link) (*Lin
 	}
 	link := &Link{
 		channel: channel{
-			sendCipher: newSessionCipher(sendState), receiveCipher: newSessionCipher(receiveState),
+			sendKeys: newSessionKeys(sendState.UnsafeKey()), receiveKeys: newSessionKeys(receiveState.UnsafeKey()),
 			index: decodeIndex(payload[1:]), isPhone: true, lastHeard: now,
 			isIsolated: payload[0] == statusAcceptedIsolated,
 		},
@@ -279,7 +279,7 @@ func ComputeSlotSize(link *Link, uplinkSize, downlinkSize, headerSize int) int {
 	if link != nil && link.isCoded() {
 		sentBytes = shardCount * (headerSize + UplinkOverhead + GetShardSize(uplinkSize))
 	}
-	return sentBytes + 2*(headerSize+downlinkHeaderSize+tagSize) + ackCounterSize + timeSize + announcementSize + downlinkSize
+	return sentBytes + 2*(headerSize+downlinkHeaderSize) + ackCounterSize + timeSize + ackTagSize + tagSize + announcementSize + downlinkSize
 }
 
 // UseStream says that the datagrams travel over TCP, which repairs losses itself and delivers in order.
@@ -317,7 +317,7 @@ func (l *Link) HandleDatagram(now time.Time, datagram []byte, send func([]byte))
 			send(l.channel.seal(typePathResponse, 0, nil, received.payload))
 		}
 		return Event{}, nil
-	case (received.kind == typeAck || received.kind == typeDelayedAck) && len(received.payload) == ackCounterSize+timeSize:
+	case isAck(received.kind) && len(received.payload) == ackCounterSize+timeSize:
 		arrivedAt, isDelayed := decodeTime(received.payload[ackCounterSize:]), received.kind == typeDelayedAck
 		frame, roundTrip, found := l.channel.acceptAck(now, received.payload, isDelayed)
 		if found {

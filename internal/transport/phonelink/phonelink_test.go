@@ -380,6 +380,31 @@ func FuzzDatagrams(f *testing.F) {
 	})
 }
 
+func TestAlteredReflectedOrReplayedAcknowledgementIsRefused(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		link, session := f.connect()
+		f.queueFrame(link, []byte{1})
+		ack := f.exchange(phoneAddress, f.takeUp()...)[0]
+		forged := [][]byte{append(slices.Clone(ack), 0)}
+		for bit := range 8 * len(ack) {
+			altered := slices.Clone(ack)
+			altered[bit/8] ^= 1 << (bit % 8)
+			forged = append(forged, altered, ack[:bit/8])
+		}
+		reflecting := *session.active
+		reflecting.sendKeys = reflecting.receiveKeys
+		for _, datagram := range append(forged, reflecting.seal(typeAck, 0, nil, ack[downlinkHeaderSize:len(ack)-ackTagSize])) {
+			if _, err := link.HandleDatagram(time.Now(), datagram, f.sendUp); !errors.Is(err, ErrMalformed) {
+				f.t.Fatalf("%x in place of %x gave %v, expected ErrMalformed", datagram, ack, err)
+			}
+		}
+		event := must(link.HandleDatagram(time.Now(), ack, f.sendUp))
+		if _, err := link.HandleDatagram(time.Now(), ack, f.sendUp); event.Acknowledged == nil || !errors.Is(err, ErrReplay) {
+			f.t.Errorf("the acknowledgement gave %+v and then %v, expected the frame and ErrReplay", event, err)
+		}
+	})
+}
+
 func TestResponseWithALowOrderKeyLeavesTheAttemptUsable(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		handshake, initiation := f.startHandshake()

@@ -2,11 +2,12 @@ package phonelink
 
 import (
 	"crypto/cipher"
+	"crypto/sha256"
+	"crypto/subtle"
 	"encoding/binary"
 	"math"
 	"time"
 
-	"github.com/flynn/noise"
 	"golang.org/x/crypto/chacha20poly1305"
 )
 
@@ -17,6 +18,8 @@ const (
 	indexLimit              = 1 << (8 * indexSize)
 	downlinkHeaderSize      = 1 + sequenceSize
 	uplinkHeaderSize        = downlinkHeaderSize + indexSize
+
+	ackTagSize = 8
 
 	counterBits = 10
 	counterMask = 1<<counterBits - 1
@@ -34,14 +37,30 @@ type packet struct {
 	payload  []byte
 }
 
-// newSessionCipher returns the cipher of Noise's transport messages. That of the noise package allocates each nonce.
-func newSessionCipher(state *noise.CipherState) cipher.AEAD {
-	key := state.UnsafeKey()
+// sessionKeys protects the datagrams of one direction.
+type sessionKeys struct {
+	// cipher is that of Noise's transport messages. The noise package's own allocates each nonce.
+	cipher cipher.AEAD
+	ackKey [sha256.Size]byte
+}
+
+// newSessionKeys takes the key of a Noise cipher state.
+func newSessionKeys(key [keySize]byte) sessionKeys {
 	aead, err := chacha20poly1305.New(key[:])
 	if err != nil {
 		panic(err) // The key size is a constant.
 	}
-	return aead
+	return sessionKeys{aead, sha256.Sum256(append(key[:], "mixledger acknowledgement key"...))}
+}
+
+func isAck(kind byte) bool { return kind == typeAck || kind == typeDelayedAck }
+
+// appendAckTag appends the tag of an acknowledgement, which is not encrypted. One forged in 2^64 datagrams would do what
+// anybody on the path can do by dropping or delaying one. The output is truncated, so it cannot be extended.
+func (k *sessionKeys) appendAckTag(buffer []byte, counter uint32, datagram []byte) []byte {
+	input := binary.BigEndian.AppendUint32(append(make([]byte, 0, sha256.BlockSize), k.ackKey[:]...), counter)
+	tag := sha256.Sum256(append(input, datagram...))
+	return append(buffer, tag[:ackTagSize]...)
 }
 
 func appendIndex(data []byte, index uint32) []byte {
@@ -68,8 +87,12 @@ func (c *channel) seal(kind byte, distance uint32, prefix, content []byte) []byt
 	}
 	header := binary.BigEndian.AppendUint16(datagram, uint16(distance<<counterBits|c.nextCounter&counterMask))
 	plaintext := append(append(header, prefix...), content...)[len(header):]
-	sealed := c.sendCipher.Seal(plaintext[:0], c.getNonce(c.nextCounter), plaintext, header)
-	c.nextCounter++
+	counter := c.nextCounter
+	if c.nextCounter++; isAck(kind) {
+		datagram = header[:len(header)+len(plaintext)]
+		return c.sendKeys.appendAckTag(datagram, counter, datagram)
+	}
+	sealed := c.sendKeys.cipher.Seal(plaintext[:0], c.getNonce(counter), plaintext, header)
 	return header[:len(header)+len(sealed)]
 }
 
@@ -84,13 +107,13 @@ func (c *channel) open(now time.Time, datagram []byte) (packet, error) {
 	if c.isPhone {
 		headerSize = downlinkHeaderSize
 	}
-	if len(datagram) < headerSize+tagSize || len(datagram) > maxDatagramSize {
+	if len(datagram) < headerSize+ackTagSize || len(datagram) > maxDatagramSize {
 		return packet{}, ErrMalformed
 	}
 	sequence := uint32(binary.BigEndian.Uint16(datagram[headerSize-sequenceSize:]))
 	counter := expandCounter(sequence, uint32(c.counters.Highest()))
-	payload, err := c.receiveCipher.Open(nil, c.getNonce(counter), datagram[headerSize:], datagram[:headerSize])
-	if err != nil {
+	payload, isAuthentic := c.openPayload(counter, datagram, headerSize)
+	if !isAuthentic {
 		return packet{}, ErrMalformed
 	}
 	if !c.counters.Add(uint64(counter)) {
@@ -101,6 +124,17 @@ func (c *channel) open(now time.Time, datagram []byte) (packet, error) {
 		c.isIsolated = datagram[0]&flagIsolated != 0
 	}
 	return packet{datagram[0] &^ flagIsolated, counter, sequence >> counterBits, payload}, nil
+}
+
+// openPayload returns a part of datagram for an acknowledgement, and otherwise a new slice.
+func (c *channel) openPayload(counter uint32, datagram []byte, headerSize int) (payload []byte, isAuthentic bool) {
+	if isAck(datagram[0] &^ flagIsolated) {
+		content, tag := datagram[:len(datagram)-ackTagSize], datagram[len(datagram)-ackTagSize:]
+		expected := c.receiveKeys.appendAckTag(make([]byte, 0, ackTagSize), counter, content)
+		return content[headerSize:], subtle.ConstantTimeCompare(tag, expected) == 1
+	}
+	payload, err := c.receiveKeys.cipher.Open(nil, c.getNonce(counter), datagram[headerSize:], datagram[:headerSize])
+	return payload, err == nil
 }
 
 // isNewest reports whether counter is the highest that was received.

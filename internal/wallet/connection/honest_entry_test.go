@@ -12,7 +12,7 @@ import (
 
 // A phone that avoids an honest entry is apart from that entry's other phones for 60 slots.
 
-const ackSize = 27
+const ackSize = 19
 
 // startSeededPhone returns a phone of entry 0 whose send times depend only on seed.
 func (n *testNetwork) startSeededPhone(link string, seed byte) *testPhone {
@@ -94,7 +94,7 @@ func TestPhoneDoesNotAvoidAnHonestEntry(t *testing.T) {
 		"every third beacon follows the next": func(n *testNetwork, phone *testPhone, second int) {
 			n.Update(func() {
 				phone.socket.Impair = func(isUplink bool, size int) (time.Duration, bool) {
-					const singleReplySize = message.ReplySize + 24
+					const singleReplySize = message.ReplySize + 21
 					if !isUplink && size > ackSize && size != singleReplySize && second/10%3 == 0 {
 						return slotLength + time.Second, false
 					}
@@ -105,7 +105,7 @@ func TestPhoneDoesNotAvoidAnHonestEntry(t *testing.T) {
 		"every fifth beacon is lost": func(n *testNetwork, phone *testPhone, second int) {
 			n.Update(func() {
 				phone.socket.Impair = func(isUplink bool, size int) (time.Duration, bool) {
-					const singleReplySize = message.ReplySize + 24
+					const singleReplySize = message.ReplySize + 21
 					return 0, !isUplink && size > ackSize && size != singleReplySize && second/10%5 == 0
 				}
 			})
