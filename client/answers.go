@@ -310,7 +310,7 @@ func (w *wallet) applyStatement(packet uint64, header certifiedHeader, statement
 	if statement.ViewKey == w.viewKey {
 		account.ViewKeyHeight = max(account.ViewKeyHeight, statement.Height)
 	}
-	if statement.Sent.Count < w.book.ProvenCount || statement.Height < account.Balance.Height {
+	if statement.Sent.Count < w.book.ProvenCount || statement.Height < account.getAmountHeight() {
 		return
 	}
 	slot := header.proof.Header.Slot

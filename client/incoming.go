@@ -166,11 +166,7 @@ func (w *wallet) applyArrivals(packet uint64, header certifiedHeader, arrivals *
 	if err := w.holdHistories(header, nil, &end, nil); err != nil || w.queries.incomingCursor != nil || end.Count <= w.account.IncomingCount {
 		return err
 	}
-	for _, entry := range entries {
-		if entry.Index >= w.account.IncomingCount && entry.Height > w.account.Balance.Height {
-			w.addReceived(entry)
-		}
-	}
+	w.creditArrivals(arrivals)
 	w.clock.addAnchor(clockAnchor{arrivals.Height, header.proof.Header.Slot})
 	if w.startSearch(end, arrivals.Height); w.failure == nil {
 		incomingFrom := w.queries.incomingFrom
@@ -181,14 +177,26 @@ func (w *wallet) applyArrivals(packet uint64, header certifiedHeader, arrivals *
 	return w.failure
 }
 
-// addReceived corrects a balance that was proven before entry.
-func (w *wallet) addReceived(entry ledger.ReceivedEntry) {
-	w.stageAccount()
-	if entry.Sender == ledger.RedemptionAccount || entry.Sender == ledger.ReversalAccount {
-		w.account.Balance.subtract(entry.Amount)
-	} else {
-		w.account.Balance.Amount += entry.Amount
+// getAmountHeight returns the height up to which Balance.Amount includes the received entries. No earlier proof may replace it.
+func (a *accountState) getAmountHeight() uint64 { return max(a.Balance.Height, a.CreditedHeight) }
+
+// creditArrivals adds to the balance the entries that it lacks, unless it also lacks earlier ones.
+func (w *wallet) creditArrivals(arrivals *ledger.Arrivals) {
+	account, amountHeight := &w.account, w.account.getAmountHeight()
+	if amountHeight < account.IncomingHeight || arrivals.Height <= amountHeight {
+		return
 	}
+	for _, entry := range arrivals.Page.Received {
+		switch {
+		case entry.Height <= amountHeight:
+		case entry.Sender == ledger.RedemptionAccount || entry.Sender == ledger.ReversalAccount:
+			account.Balance.subtract(entry.Amount)
+		default:
+			account.Balance.Amount += entry.Amount
+		}
+	}
+	account.CreditedHeight = arrivals.Height
+	w.stageAccount()
 }
 
 // applyReceivedPage consumes a page that continues the cursor. Any other page is a repeat or a forgery, and is ignored.

@@ -194,7 +194,7 @@ func (w *wallet) addFirstPart(sent *sentRequest, height uint64, data []byte) err
 		contents, _ := sent.transactions[0].Decode() // The wallet has decoded it before.
 		confirmation, err := ledger.DecodeConfirmation(data, contents.Account, sent.transactions)
 		if err != nil || len(confirmation.Page.Sent) == 0 && confirmation.Omitted == 0 {
-			return nil // No transaction has executed yet.
+			return err // Without an error, no transaction has executed yet.
 		}
 	}
 	state, record := &w.parts, partRecord{sent.group, sent.request, sent.transactions, height, slices.Clone(data), nil, w.history.nextNumber}

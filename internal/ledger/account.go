@@ -127,7 +127,7 @@ func (a Allocation) ComputeRootInFormat(format chain.Format) chain.Hash {
 	if format == chain.Format1 {
 		return BuildTree(accounts).ComputeRoot()
 	}
-	tree := BuildAccountTree(format, ConvertAccounts(accounts), accounts, nil, nil)
+	tree := BuildAccountTree(ConvertAccounts(accounts), accounts, nil, nil)
 	return tree.Nodes.ComputeRoot()
 }
 

@@ -119,31 +119,19 @@ func ComputeLeafDigests(digests []byte, getAccount func(index int) *Account) {
 type AccountTree struct {
 	Seed    TreeSeed
 	Digests []byte // of all leaves, concatenated
-	Groups  []byte // the digests of the groups of leaves, if the tree has those
 	Nodes   merkle.SaltedTree
-}
-
-// NewTreeShape returns the shape of an account tree in format, without its RootDepth.
-func NewTreeShape(format chain.Format, accountCount, extraCount int) merkle.Shape {
-	isGrouped := format >= chain.Format5 && accountCount+extraCount >= merkle.MinGroupedLeaves
-	return merkle.Shape{AccountCount: uint32(accountCount), ExtraCount: uint32(extraCount), IsGrouped: isGrouped}
 }
 
 // BuildAccountTree returns the tree that seed describes. extra holds the digests of the leaves that follow the accounts, and
 // rootPath is merkle.SaltedTree.RootPath.
-func BuildAccountTree(format chain.Format, seed TreeSeed, accounts []Account, extra, rootPath []byte) AccountTree {
+func BuildAccountTree(seed TreeSeed, accounts []Account, extra, rootPath []byte) AccountTree {
 	// The margin lets a block add accounts or the orders leaf without a copy.
 	size := len(accounts) * merkle.DigestSize
 	tree := AccountTree{Seed: seed, Digests: make([]byte, size, size+size/64+len(extra)+merkle.DigestSize)}
 	ComputeLeafDigests(tree.Digests, func(index int) *Account { return &accounts[index] })
 	tree.Digests = append(tree.Digests, extra...)
-	shape, saltedLeaves := NewTreeShape(format, len(accounts), len(extra)/merkle.DigestSize), tree.Digests
-	if shape.RootDepth = uint8(len(rootPath) / merkle.NodeSize); shape.IsGrouped {
-		var groups merkle.DigestUpdate
-		groups.SetGroups(tree.Digests, merkle.DigestUpdate{}, 0, shape.CountLeaves())
-		tree.Groups, saltedLeaves = groups.Digests, groups.Digests
-	}
-	tree.Nodes.Build(seed.DeriveSalt(), shape, saltedLeaves, merkle.DigestUpdate{})
+	shape := merkle.Shape{AccountCount: uint32(len(accounts)), ExtraCount: uint32(len(extra) / merkle.DigestSize), RootDepth: uint8(len(rootPath) / merkle.NodeSize)}
+	tree.Nodes.Build(seed.DeriveSalt(), shape, tree.Digests, merkle.DigestUpdate{})
 	tree.Nodes.RootPath = rootPath
 	return tree
 }

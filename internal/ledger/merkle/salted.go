@@ -2,7 +2,6 @@
 package merkle
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"math/bits"
 	"slices"
@@ -44,8 +43,6 @@ type Salt = [sha256batch.SaltSize]byte
 type Shape struct {
 	// The leaves are those of accounts, and then extra ones.
 	AccountCount, ExtraCount uint32
-	// IsGrouped is set if the salted tree is over the digests of groups of groupSize leaves.
-	IsGrouped bool
 	// RootDepth is the depth of the tree's root node in the ItemTree, or 0 if the block has none.
 	RootDepth uint8
 }
@@ -53,36 +50,9 @@ type Shape struct {
 // CountLeaves returns the number of leaves.
 func (s Shape) CountLeaves() uint32 { return s.AccountCount + s.ExtraCount }
 
-// getSaltedIndex returns the index of the salted leaf node above the leaf at index.
-func (s Shape) getSaltedIndex(index uint32) uint32 {
-	if s.IsGrouped {
-		return index / groupSize
-	}
-	return index
-}
-
-func (s Shape) countSaltedLeaves() uint32 {
-	if s.IsGrouped {
-		return (s.CountLeaves() + groupSize - 1) / groupSize
-	}
-	return s.CountLeaves()
-}
-
 // computePathSize returns the size of the siblings of a whole path.
 func (s Shape) computePathSize() int {
-	size := (ComputeDepth(s.countSaltedLeaves()) + int(s.RootDepth)) * NodeSize
-	if s.IsGrouped {
-		size += groupPathSize
-	}
-	return size
-}
-
-// packOptions returns IsGrouped and RootDepth as one value, which is 0 before format 5.
-func (s Shape) packOptions() uint8 {
-	if s.IsGrouped {
-		return s.RootDepth<<1 | 1
-	}
-	return s.RootDepth << 1
+	return (ComputeDepth(s.CountLeaves()) + int(s.RootDepth)) * NodeSize
 }
 
 // DigestUpdate replaces or appends the digests at Indexes, which ascend.
@@ -162,34 +132,55 @@ func joinRoot(salt *Salt, top node) (root chain.Hash) {
 	return root
 }
 
+// bottomDepth is the number of lowest levels that a SaltedTree does not store. They would take three quarters of its memory,
+// and a path needs only seven of their hashes.
+const bottomDepth = 2
+
 // SaltedTree is a binary Merkle tree over digests. A node with no leaf below it is all zero.
 type SaltedTree struct {
 	salt   Salt
 	shape  Shape
-	levels nodeLevels
+	levels nodeLevels // from level bottomDepth up, or only the top of a lower tree
 	// RootPath holds the Shape.RootDepth siblings of the root node in the block's ItemTree, from there up.
 	RootPath []byte
 }
 
-// Build overwrites t, whose memory it reuses, with the tree over digests after update. It changes neither. If
-// shape.IsGrouped, they are those of the groups. The caller sets RootPath.
+// bottomLevels has room for the nodes above chunkLeaves leaves.
+type bottomLevels [bottomDepth + 1][chunkLeaves * NodeSize]byte
+
+// hashBottom sets levels to the nodes up to topLevel above at most maxCount leaves from start on, and returns those of topLevel.
+// The leaves are digests after update, and start is a multiple of 1<<topLevel.
+func (t *SaltedTree) hashBottom(levels *bottomLevels, topLevel, start, maxCount int, digests []byte, update DigestUpdate) []byte {
+	var buffer [chunkLeaves * DigestSize]byte
+	inputs, depth := buffer[:min(int(t.shape.CountLeaves())-start, maxCount)*DigestSize], ComputeDepth(t.shape.CountLeaves())
+	copy(inputs, digests[min(start*DigestSize, len(digests)):])
+	update.Apply(inputs, uint32(start))
+	for level := 0; ; level++ {
+		nodes, count := levels[level][:], len(inputs)/DigestSize
+		sha256batch.HashTweaked(nodes, &t.salt, uint32(1<<(depth-level)+start>>level), inputs)
+		if level == topLevel {
+			return nodes[:count*NodeSize]
+		}
+		inputs = nodes[:(count+count%2)*NodeSize]
+		clear(inputs[count*NodeSize:])
+	}
+}
+
+// Build overwrites t, whose memory it reuses, with the tree over digests after update. It changes neither. The caller sets RootPath.
 func (t *SaltedTree) Build(salt Salt, shape Shape, digests []byte, update DigestUpdate) {
-	leafCount := int(shape.countSaltedLeaves())
-	depth := ComputeDepth(uint32(leafCount))
-	t.salt, t.shape, t.levels, t.RootPath = salt, shape, slices.Grow(t.levels[:0], depth+1)[:depth+1], nil
-	leaves := t.levels.resetLevel(0, leafCount)
-	parallel.RunRanges(leafCount, 4*MinParallelHashes, func(start, end int) {
-		var buffer [chunkLeaves * DigestSize]byte
-		for ; start < end; start += chunkLeaves {
-			chunk := buffer[:min(end-start, chunkLeaves)*DigestSize]
-			copy(chunk, digests[min(start*DigestSize, len(digests)):])
-			update.Apply(chunk, uint32(start))
-			sha256batch.HashTweaked(leaves[start*NodeSize:], &t.salt, uint32(1<<depth+start), chunk)
+	leafCount, depth := int(shape.CountLeaves()), ComputeDepth(shape.CountLeaves())
+	lowestLevel := min(depth, bottomDepth)
+	t.salt, t.shape, t.levels, t.RootPath = salt, shape, slices.Grow(t.levels[:0], depth+1)[:depth+1-lowestLevel], nil
+	lowest := t.levels.resetLevel(0, (leafCount+1<<lowestLevel-1)>>lowestLevel)
+	parallel.RunRanges((leafCount+chunkLeaves-1)/chunkLeaves, 2*MinParallelHashes/chunkLeaves, func(firstChunk, endChunk int) {
+		var bottom bottomLevels
+		for start := firstChunk * chunkLeaves; start < endChunk*chunkLeaves; start += chunkLeaves {
+			copy(lowest[start>>lowestLevel*NodeSize:], t.hashBottom(&bottom, lowestLevel, start, chunkLeaves, digests, update))
 		}
 	})
-	for level := 1; level <= depth; level++ {
-		children := t.levels[level-1]
-		hashNodes(t.levels.resetLevel(level, len(children)/DigestSize), &t.salt, 1<<(depth-level), children)
+	for index := 1; index < len(t.levels); index++ {
+		children := t.levels[index-1]
+		hashNodes(t.levels.resetLevel(index, len(children)/DigestSize), &t.salt, 1<<(len(t.levels)-1-index), children)
 	}
 }
 
@@ -201,7 +192,7 @@ func hashRootNode(salt *Salt, shape Shape, top node) node {
 	var input [DigestSize]byte
 	binary.BigEndian.PutUint32(input[copy(input[:], top[:]):], shape.AccountCount)
 	binary.BigEndian.PutUint32(input[NodeSize+4:], shape.ExtraCount)
-	input[NodeSize+8] = shape.packOptions()
+	input[NodeSize+8] = shape.RootDepth
 	return hashNode(salt, 0, input[:])
 }
 
@@ -224,13 +215,17 @@ type SaltedPath struct {
 	Siblings []byte // concatenated, from the leaf up
 }
 
-// BuildPath returns the path of the leaf at index. digests after update are the leaves; only a grouped tree reads them.
+// BuildPath returns the path of the leaf at index. digests and update must give the leaves that Build had.
 func (t *SaltedTree) BuildPath(index uint32, digests []byte, update DigestUpdate) SaltedPath {
 	path := SaltedPath{Shape: t.shape, SaltTail: SaltTail(t.salt[rootSaltSize:]), Siblings: make([]byte, 0, t.shape.computePathSize())}
-	if t.shape.IsGrouped {
-		path.Siblings = appendGroupPath(path.Siblings, index, digests, update)
+	var bottom bottomLevels
+	lowestLevel := min(ComputeDepth(t.shape.CountLeaves()), bottomDepth)
+	offset := index % (1 << lowestLevel)
+	t.hashBottom(&bottom, lowestLevel, int(index-offset), 1<<lowestLevel, digests, update)
+	for level := range lowestLevel {
+		path.Siblings = append(path.Siblings, bottom[level][(offset>>level^1)*NodeSize:][:NodeSize]...)
 	}
-	path.Siblings = append(t.levels.appendSiblings(path.Siblings, t.shape.getSaltedIndex(index)), t.RootPath...)
+	path.Siblings = append(t.levels.appendSiblings(path.Siblings, index>>lowestLevel), t.RootPath...)
 	return path
 }
 
@@ -239,32 +234,21 @@ func (p *SaltedPath) Verify(root chain.Hash, index uint32, digest chain.Hash) bo
 	if index >= p.CountLeaves() || !p.IsWhole() {
 		return false
 	}
-	siblings := p.Siblings
-	if p.IsGrouped {
-		for level := range groupDepth {
-			var pair [2 * DigestSize]byte
-			offset := index >> level & 1 * DigestSize
-			copy(pair[offset:], digest[:])
-			copy(pair[DigestSize-offset:], siblings[:DigestSize])
-			digest, siblings = sha256.Sum256(pair[:]), siblings[DigestSize:]
-		}
-	}
-	salt, depth := JoinSalt(root, p.SaltTail), ComputeDepth(p.countSaltedLeaves())
-	position := 1<<depth + p.getSaltedIndex(index)
-	top := foldSiblings(&salt, 0, position, hashNode(&salt, position, digest[:]), siblings[:depth*NodeSize])
-	return hashSaltedRoot(&salt, p.Shape, top, siblings[depth*NodeSize:]) == root
+	salt, depth := JoinSalt(root, p.SaltTail), ComputeDepth(p.CountLeaves())
+	top := foldSiblings(&salt, 0, 1<<depth+index, hashNode(&salt, 1<<depth+index, digest[:]), p.Siblings[:depth*NodeSize])
+	return hashSaltedRoot(&salt, p.Shape, top, p.Siblings[depth*NodeSize:]) == root
 }
 
 // IsWhole reports whether the path has all its siblings.
 func (p *SaltedPath) IsWhole() bool { return len(p.Siblings) == p.computePathSize() }
 
-// optionsShift is the position of Shape.packOptions in the varint that holds ExtraCount.
-const optionsShift = 22
+// rootDepthShift is the position of RootDepth in the varint that holds ExtraCount.
+const rootDepthShift = 22
 
 // AppendTo appends the binary form.
 func (p *SaltedPath) AppendTo(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(buffer, uint64(p.AccountCount))
-	buffer = binary.AppendUvarint(buffer, uint64(p.packOptions())<<optionsShift|uint64(p.ExtraCount))
+	buffer = binary.AppendUvarint(buffer, uint64(p.RootDepth)<<rootDepthShift|uint64(p.ExtraCount))
 	return append(append(buffer, p.SaltTail[:]...), p.Siblings...)
 }
 
@@ -272,8 +256,8 @@ func (p *SaltedPath) AppendTo(buffer []byte) []byte {
 // the path was encoded after RemoveUpperPath, and ReadFrom appends upperPath to it.
 func (p *SaltedPath) ReadFrom(reader *wire.Reader, maxLeafCount uint32, upperPath []byte) {
 	p.AccountCount = uint32(reader.Bounded(uint64(maxLeafCount)))
-	packed := uint32(reader.Bounded((MaxRootDepth+1)<<(optionsShift+1) - 1))
-	p.ExtraCount, p.IsGrouped, p.RootDepth = packed%(1<<optionsShift), packed>>optionsShift&1 == 1, uint8(packed>>(optionsShift+1))
+	packed := uint32(reader.Bounded((MaxRootDepth+1)<<rootDepthShift - 1))
+	p.ExtraCount, p.RootDepth = packed%(1<<rootDepthShift), uint8(packed>>rootDepthShift)
 	if p.CountLeaves() > maxLeafCount {
 		reader.Fail("tree has %d leaves, expected at most %d", p.CountLeaves(), maxLeafCount)
 	}

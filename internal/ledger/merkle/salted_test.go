@@ -51,7 +51,7 @@ func TestSaltedTreeMatchesTheSpecificationAndProvesEveryLeaf(t *testing.T) {
 			t.Fatalf("root of %d leaves is %v, expected %v", leafCount, root, expected)
 		}
 		for index := range leafCount {
-			path, digest := tree.BuildPath(index, nil, DigestUpdate{}), chain.Hash(digests[index*DigestSize:])
+			path, digest := tree.BuildPath(index, digests[:len(digests)-DigestSize], update), chain.Hash(digests[index*DigestSize:])
 			if !path.Verify(root, index, digest) || path.Verify(root, index^1, digest) {
 				t.Fatalf("path of leaf %d of %d does not prove exactly that leaf", index, leafCount)
 			}

@@ -5,20 +5,14 @@ import "slices"
 // A path that does not fit one answer travels in two. The second holds the upper path, for which a validator needs only
 // the top of the tree that the first came from.
 
-// lowerPathSize is the room for siblings in a first part. It is larger for a grouped tree, whose upper path would not fit otherwise.
-const lowerPathSize, groupedLowerPathSize = 6 * NodeSize, 8 * NodeSize
+// lowerDepth is the number of siblings in a first part.
+const lowerDepth = 6
 
 // MaxUpperPathSize is the greatest size of an upper path, in a tree of 2^21 leaves.
-const MaxUpperPathSize = groupPathSize + (21-groupDepth+MaxRootDepth)*NodeSize - groupedLowerPathSize
+const MaxUpperPathSize = (21 - lowerDepth + MaxRootDepth) * NodeSize
 
 // computeUpperDepth returns the number of the account tree's levels in an upper path.
-func (s Shape) computeUpperDepth() int {
-	lowerDepth := lowerPathSize / NodeSize
-	if s.IsGrouped {
-		lowerDepth = (groupedLowerPathSize - groupPathSize) / NodeSize
-	}
-	return max(ComputeDepth(s.countSaltedLeaves())-lowerDepth, 0)
-}
+func (s Shape) computeUpperDepth() int { return max(ComputeDepth(s.CountLeaves())-lowerDepth, 0) }
 
 func (s Shape) computeUpperSize() int { return (s.computeUpperDepth() + int(s.RootDepth)) * NodeSize }
 
@@ -51,7 +45,6 @@ func (t *UpperTree) BuildPath(account uint32) ([]byte, bool) {
 	if account >= t.shape.AccountCount {
 		return nil, false
 	}
-	lowerDepth := ComputeDepth(t.shape.countSaltedLeaves()) + 1 - len(t.levels)
-	siblings := t.levels.appendSiblings(make([]byte, 0, MaxUpperPathSize), t.shape.getSaltedIndex(account)>>lowerDepth)
+	siblings := t.levels.appendSiblings(make([]byte, 0, MaxUpperPathSize), account>>lowerDepth)
 	return append(siblings, t.rootPath...), true
 }

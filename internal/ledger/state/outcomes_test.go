@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -52,7 +53,6 @@ func (f *fixture) executeCrowded(fillerCount uint32, transactions ...ledger.Tran
 	}
 	batch, err := f.state.parseBatch(data, new(ledger.BodyParser), nil)
 	requireNoError(f.t, err)
-	batch.keyVersion = f.state.keyVersion
 	return f.executeBatches(testMaxBodyBytes, batch)
 }
 
@@ -77,12 +77,10 @@ func (f *fixture) signArrivalsQuery(account uint32, end ledger.Checkpoint) []byt
 	return query.Sign(f.genesis.ID(), deriveKey(int(account)))
 }
 
-func TestDeepestTreeOfAGroupedStateAnswersInOneReply(t *testing.T) {
-	f := newLargeFixture(t, merkle.MinGroupedLeaves-2)
+func TestDeepestTreeAnswersInOneReply(t *testing.T) {
+	f := newLargeFixture(t, 120_000)
 	f.commitCrowded(1)
-	if f.commitBlock(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindEnrol, Keys: [][32]byte{derivePublicKey(99)}})); len(f.state.tree.Groups) == 0 {
-		t.Fatal("setup: the tree is not grouped")
-	}
+	f.commitBlock()
 	rejected := f.signNextSingle(0, payOne(ledger.MaxAmount))
 	busy := []ledger.Transaction{rejected, f.signNextSingle(0, payOne(2_000_000_000)), f.signNextSingle(0, payOne(7))}
 	f.commitCrowded(100_000, busy...)
@@ -222,11 +220,11 @@ func TestBothPartsFitAtTheLargestAccountCount(t *testing.T) {
 	transaction := newFixture(t, 1, 10).signPayment(0, payOne(1))
 	// The largest balance, 268 million entries per chain, 85 years of blocks and a full window.
 	position := ledger.Checkpoint{Count: 1<<28 - 1, Height: 1<<28 - 1}
-	shape := merkle.Shape{AccountCount: ledger.MaxAccounts - 1, ExtraCount: 1, IsGrouped: true, RootDepth: merkle.MaxRootDepth}
+	shape := merkle.Shape{AccountCount: ledger.MaxAccounts - 1, ExtraCount: 1, RootDepth: merkle.MaxRootDepth}
 	statement := &ledger.Statement{
 		Height: position.Height, Number: ledger.MaxAccounts - 2,
 		Account: ledger.Account{Balance: ledger.MaxAmount, Sent: position, Received: position, Sequences: ledger.SequenceWindow{End: 1 << 34, Skipped: 1 << 63}},
-		Path:    merkle.SaltedPath{Shape: shape, Siblings: make([]byte, 2*merkle.DigestSize+22*merkle.NodeSize)},
+		Path:    merkle.SaltedPath{Shape: shape, Siblings: make([]byte, 24*merkle.NodeSize)},
 	}
 	wholeSize := len(statement.Path.Siblings)
 	if !statement.Path.IsWhole() {
@@ -278,6 +276,21 @@ func TestPageHoldsTheLongestSummaryAndTransactionOfAPhone(t *testing.T) {
 		t.Fatalf("answer is %+v with error %v, expected the transaction", answer, err)
 	}
 	requireMatch(t, answer.Page.Sent[0], repeated, outcomes...)
+}
+
+// A sibling that is equal in two blocks would show the owner of account 0 that no account below it has changed.
+func TestPathOfALargeTreeSharesNoSiblingWithTheNextBlock(t *testing.T) {
+	f := newLargeFixture(t, 1<<18+1)
+	fetchSiblings := func() []byte {
+		f.commitCrowded(0, f.signNextSingle(6, ledger.Output{Recipient: 7, Amount: 1}))
+		return f.fetchAnswer(deriveKey(0), (&ledger.Query{Kind: ledger.QueryFind}).Sign(f.genesis.ID(), deriveKey(0))).Statement.Path.Siblings
+	}
+	before, after := fetchSiblings(), fetchSiblings()
+	for sibling := range slices.Chunk(before, merkle.NodeSize) {
+		if [merkle.NodeSize]byte(sibling) != [merkle.NodeSize]byte{} && bytes.Contains(after, sibling) {
+			t.Errorf("both paths have the sibling %x", sibling)
+		}
+	}
 }
 
 // BenchmarkTrees times what follows a block's last chunk: the links and both trees.

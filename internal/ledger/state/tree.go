@@ -21,8 +21,7 @@ type treeChange struct {
 
 	seed   ledger.TreeSeed
 	update merkle.DigestUpdate
-	// groups, nodes and recent are valid if isRebuilt.
-	groups merkle.DigestUpdate
+	// nodes and recent are valid if isRebuilt.
 	nodes  merkle.SaltedTree
 	recent []ledger.RecentEntry
 	// isConversion marks the first block after format 1, and the first after format 4.
@@ -43,7 +42,7 @@ func (s *State) buildTree() {
 	var extra merkle.DigestUpdate
 	appendRecentLeaves(&extra, uint32(len(s.accounts)), s.recent)
 	appendOrdersLeaf(&extra, uint32(len(s.accounts)+len(s.recent)), computeOrdersLeaf(s.orders.appendPageDigests(nil)))
-	s.tree = ledger.BuildAccountTree(s.summary.Format, s.tree.Seed, s.accounts, extra.Digests, s.tree.Nodes.RootPath)
+	s.tree = ledger.BuildAccountTree(s.tree.Seed, s.accounts, extra.Digests, s.tree.Nodes.RootPath)
 	s.summary.AccountRoot = s.tree.Nodes.ComputeRoot()
 	s.keepUpperTree()
 }
@@ -172,31 +171,12 @@ func (e *executor) rebuildTree() {
 	if e.summary.Format >= chain.Format5 {
 		items = e.computeItems()
 	}
-	shape := ledger.NewTreeShape(e.summary.Format, int(accountCount), len(change.update.Indexes)-changedCount)
+	shape := merkle.Shape{AccountCount: accountCount, ExtraCount: uint32(len(change.update.Indexes) - changedCount)}
 	_, shape.RootDepth = merkle.ComputeItemLayout(len(items) / merkle.ItemSize)
-	digests, update := limitDigests(e.state.tree.Digests, shape), change.update
-	if groups := e.state.tree.Groups; shape.IsGrouped {
-		change.groups.SetGroups(digests, update, uint32(len(groups)/merkle.DigestSize), shape.CountLeaves())
-		digests, update = groups, change.groups
-	}
-	if change.nodes.Build(change.seed.DeriveSalt(), shape, digests, update); len(items) > 0 {
+	if change.nodes.Build(change.seed.DeriveSalt(), shape, e.state.tree.Digests, change.update); len(items) > 0 {
 		e.sentLog.outcomes.nodes.Build(items, &change.nodes)
 	}
 	e.summary.AccountRoot = change.nodes.ComputeRoot()
-}
-
-// limitDigests returns digests without the leaves that a tree of shape no longer has.
-func limitDigests(digests []byte, shape merkle.Shape) []byte {
-	return digests[:min(len(digests), int(shape.CountLeaves())*merkle.DigestSize)]
-}
-
-// applyUpdate returns digests after update, which has each digest that it appends.
-func applyUpdate(digests []byte, update merkle.DigestUpdate) []byte {
-	if count := len(update.Indexes); count > 0 {
-		digests = append(digests, make([]byte, max(int(update.Indexes[count-1]+1)*merkle.DigestSize-len(digests), 0))...)
-	}
-	update.Apply(digests, 0)
-	return digests
 }
 
 // appendOrdersLeaf adds the last leaf of the tree, unless no account has an order record.
@@ -215,10 +195,9 @@ func (s *State) commitTree(changes *changeSet) {
 	}
 	s.sentLogs, changes.sentLog = appendSentLog(s.sentLogs, changes.sentLog)
 	if change.isRebuilt() {
-		shape := change.nodes.GetShape()
-		if s.tree.Digests = applyUpdate(limitDigests(s.tree.Digests, shape), change.update); shape.IsGrouped {
-			s.tree.Groups = applyUpdate(s.tree.Groups, change.groups)
-		}
+		size := int(change.nodes.GetShape().CountLeaves()) * merkle.DigestSize
+		s.tree.Digests = slices.Grow(s.tree.Digests, max(size-len(s.tree.Digests), 0))[:size]
+		change.update.Apply(s.tree.Digests, 0)
 		s.recent, change.recent = change.recent, s.recent
 		s.treeV1, s.tree.Seed, s.tree.Nodes, change.nodes = nil, change.seed, change.nodes, s.tree.Nodes
 		s.keepUpperTree()

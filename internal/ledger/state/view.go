@@ -74,7 +74,7 @@ func (r stateReader) buildPath(number uint32) merkle.SaltedPath {
 	tree := &r.state.tree
 	if r.pending != nil && r.pending.changes.tree.isRebuilt() {
 		change := &r.pending.changes.tree
-		return change.nodes.BuildPath(number, limitDigests(tree.Digests, change.nodes.GetShape()), change.update)
+		return change.nodes.BuildPath(number, tree.Digests, change.update)
 	}
 	return tree.Nodes.BuildPath(number, tree.Digests, merkle.DigestUpdate{})
 }

@@ -78,13 +78,13 @@ func (s *GuardSelector) computeRank(linkKey chain.Key) []byte {
 
 // IsSuspected reports whether the guard will be skipped after enough replies to cover.
 func (s *GuardSelector) IsSuspected() bool {
-	return s.failureCount >= MaxGuardFailures+s.countReplies()-1
+	return s.failureCount >= MaxGuardFailures+min(s.countReplies()-1, 1)
 }
 
 // countReplies returns the number of replies to cover after which a suspected guard is skipped.
 func (s *GuardSelector) countReplies() int {
 	if s.hasPart && !s.hasInvalidAnswer {
-		return 2
+		return 4
 	}
 	return 1
 }

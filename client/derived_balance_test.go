@@ -1,0 +1,75 @@
+package client
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/ledger"
+)
+
+// expectNoWrongBalance accepts the ledger's balance of account, or none.
+func (p *testPhone) expectNoWrongBalance(account uint32) {
+	p.n.t.Helper()
+	expected, _ := p.n.State.GetAccount(account)
+	if balance := p.GetBalance(); balance.Known && (balance.Amount != expected.Balance || balance.Frozen != expected.Frozen) {
+		p.n.t.Errorf("balance is %d and frozen is %v, expected %d and %v", balance.Amount, balance.Frozen, expected.Balance, expected.Frozen)
+	}
+}
+
+func (p *testPhone) readIncoming() {
+	p.n.t.Helper()
+	p.n.Require(p.RequestIncoming())
+	p.n.WaitUntil("the incoming payments are read", recoveryTimeout, func() bool { return !p.GetBalance().QueryPending })
+}
+
+// dropStatements makes the exits answer the queries of account 0 only with arrivals.
+func (n *testNetwork) dropStatements() {
+	n.Update(func() {
+		n.RewriteAnswer = func(request ledger.Request, answer []byte) []byte {
+			if request.Query != nil && request.Account == 0 && !ledger.IsArrivals(answer) {
+				return nil
+			}
+			return answer
+		}
+	})
+}
+
+// The receipt code has the balance of a block before the first sale.
+func TestOlderConfirmationKeepsALaterArrivalInTheBalance(t *testing.T) {
+	runWithAccounts(t, largeAccountCount, func(n *testNetwork) {
+		seller, buyer := n.connectPhone(0, lossless).checkBalance(), n.connectPhone(1, lossless)
+		seller.readIncoming()
+		n.dropStatements()
+		sell := func(key string, amount uint64) {
+			count := len(seller.ListIncoming())
+			buyer.payAndConfirm(key, newOutput(0, amount))
+			n.Require(seller.RequestIncoming())
+			n.WaitUntil("the sale is listed", recoveryTimeout, func() bool { return len(seller.ListIncoming()) > count })
+		}
+		carried := n.connectPhone(2, lossless).carry(seller.signCode("own", newOutput(3, 5), ""), StatusConfirmed, settleTimeout)
+		sell("first", 100)
+		seller.acceptReceipt(carried)
+		sell("second", 7)
+		seller.expectNoWrongBalance(0)
+	})
+}
+
+func TestArrivalOfAnInterruptedReadingCountsOnce(t *testing.T) {
+	runWithAccounts(t, largeAccountCount, func(n *testNetwork) {
+		seller, buyer := n.newPhone(0, lossless), n.connectPhone(1, lossless)
+		seller.config.HistoryLimit = 2
+		for index := range 4 {
+			buyer.payAndConfirm(fmt.Sprint(index), newOutput(0, 1))
+		}
+		seller.start().readIncoming()
+		n.dropStatements()
+		seller.config.HistoryLimit = 10
+		buyer.payAndConfirm("sale", newOutput(0, 100))
+		for range 2 {
+			n.Require(seller.start().RequestIncoming())
+			time.Sleep(3 * slotLength)
+		}
+		seller.expectNoWrongBalance(0)
+	})
+}
