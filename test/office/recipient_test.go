@@ -237,7 +237,7 @@ func (r *recipient) payCorrectedList(path, account string) {
 }
 
 func TestEndToEndRecipientUsesOnlyThePage(t *testing.T) {
-	w := &consoleWeek{machine: startNetwork(t, 3, 2, getFastParameters()), desk: startDesk(t)}
+	w := &consoleWeek{machine: startNetwork(t, 3, 2000, getFastParameters()), desk: startDesk(t)}
 	w.addStaff()
 	w.signIn("registrar")
 	w.followElement("#enrol")
