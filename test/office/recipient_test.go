@@ -126,6 +126,9 @@ func (r *recipient) checkAndBuyOffline(shop *phone, shopURL string) {
 	for isHome := false; !isHome; isHome = r.waitForValue(`String(!!document.querySelector("#balance"))`) == "true" {
 		r.waitForValue(`document.querySelector("main").dataset.scanned = "true"`)
 		r.carryCode(shop, shopURL)
+		if text := r.waitForValue("document.body.innerText"); strings.Contains(strings.ReplaceAll(text, "40.00", ""), "0.00") {
+			r.t.Errorf("an answer without a whole proof shows a balance:\n%s", text)
+		}
 	}
 	r.waitForMessage("payout", "codes_only", "+40.00 XTS")
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"strconv"
 
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/wallet"
@@ -133,7 +134,7 @@ func (s *Server) redirectByCode(writer http.ResponseWriter, request *http.Reques
 	case result.Carried != nil:
 		redirect(writer, "carried", "id", result.Carried.ID, "from", request.FormValue("from"))
 	case result.NextQuery != "":
-		redirect(writer, "balance-code", "more", "1", "draft", s.drafts.add(draft{Code: result.NextQuery}))
+		redirect(writer, "balance-code", "more", "1", "old", strconv.FormatBool(result.HasOldBalance), "draft", s.drafts.add(draft{Code: result.NextQuery}))
 	default:
 		redirect(writer, "")
 	}

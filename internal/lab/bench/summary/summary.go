@@ -67,12 +67,13 @@ type Summary struct {
 	Links  map[string]Group `json:"links"`
 	Lists  Group            `json:"lists"`
 	// ListGroups has the rows of each of the scenario's [[lists]].
-	ListGroups []ListGroup   `json:"list_groups,omitempty"`
-	Singles    Group         `json:"singles"`
-	Carried    Group         `json:"carried"`
-	Sellers    SellerWait    `json:"seller_wait,omitzero"`
-	Faults     []FaultWindow `json:"faults"`
-	Halts      []Halt        `json:"halts"`
+	ListGroups  []ListGroup   `json:"list_groups,omitempty"`
+	Singles     Group         `json:"singles"`
+	Carried     Group         `json:"carried"`
+	Sellers     SellerWait    `json:"seller_wait,omitzero"`
+	IdleSellers SellerWait    `json:"idle_seller_wait,omitzero"`
+	Faults      []FaultWindow `json:"faults"`
+	Halts       []Halt        `json:"halts"`
 	Usage
 	PhoneBytesPerHour float64 `json:"phone_bytes_per_hour"`
 	PhoneCPUCores     float64 `json:"phone_cpu_cores"`
@@ -106,7 +107,8 @@ func Build(input Input) *Summary {
 		ListGroups:      input.summarizeListGroups(),
 		Singles:         summarizeGroup(payments, func(p *record.Payment) bool { return p.ListRows == 0 }),
 		Carried:         summarizeGroup(payments, func(p *record.Payment) bool { return p.Carrier != nil }),
-		Sellers:         input.measureSellerWait(),
+		Sellers:         input.measureSellerWait(false),
+		IdleSellers:     input.measureSellerWait(true),
 		Faults:          input.summarizeFaults(),
 		Halts:           input.summarizeHalts(),
 		Usage:           resources.measureRun(),
@@ -155,8 +157,12 @@ func (s *Summary) String() string {
 	if s.Carried.Offered > 0 {
 		printGroup("carried payments", s.Carried)
 	}
+	printWait := func(name string, wait SellerWait) {
+		fmt.Fprintf(&text, "%-34s %8d paid    %7d unseen       %v\n", name, wait.Count, wait.UnseenCount, wait.Latency)
+	}
 	if s.Sellers.Count > 0 {
-		fmt.Fprintf(&text, "%-34s %8d paid    %7d unseen       %v\n", "seller after payer", s.Sellers.Count, s.Sellers.UnseenCount, s.Sellers.Latency)
+		printWait("seller after payer", s.Sellers)
+		printWait("  while the seller pays nothing", s.IdleSellers)
 	}
 	for _, fault := range s.Faults {
 		printGroup(fault.formatName(), fault.Group, "; ", fault.Backlog)
