@@ -14,6 +14,7 @@ func TestOpeningHomeChecksOnceAndShowsNewMoney(t *testing.T) {
 		page.openPath("", "Checking…")
 		n.WaitUntil("the payment on Home", func() bool { page.updatePath(""); return page.hasText("+1.23 XTS") && !page.hasText("Checking…") })
 
+		time.Sleep(20 * time.Second) // The packet after an answer repeats its query.
 		n.ConfirmPayment(payer, "second", 1, 234)
 		for range 6 {
 			time.Sleep(10 * time.Second)
