@@ -20,8 +20,12 @@ func (n *Node) createMixer() *mix.Mixer {
 		SendAt: func(departure time.Time, to chain.ValidatorID, data []byte) {
 			n.transport.mesh.SendAt(departure, uint16(to), data)
 		},
-		SendBundle: func(to chain.ValidatorID, data []byte) {
-			n.transport.mesh.SendWithParity(uint16(to), egress.ClassReply, data)
+		SendBundle: func(to chain.ValidatorID, hasParity bool, data []byte) {
+			if hasParity {
+				n.transport.mesh.SendWithParity(uint16(to), egress.ClassReply, data)
+			} else {
+				n.transport.mesh.Send(uint16(to), egress.ClassReply, true, data)
+			}
 		},
 		SendsProbes:       true,
 		IsRelayingToExits: func() bool { return n.transport.mesh.IsSending(egress.ClassExitShard) },

@@ -283,7 +283,7 @@ func (n *Network) startValidator(id chain.ValidatorID) {
 		Genesis: genesis, Clock: clock, UplinkBitsPerSecond: 20e6,
 		Answer: func(encoded [][]byte) [][]byte { return n.answerRequests(validator, encoded) },
 		Scheme: n.Chain.Scheme, Signer: n.Chain.GetValidator(genesis.Members[id].Name).VoteKey,
-		SendAt: sendAt, SendBundle: func(to chain.ValidatorID, data []byte) { sendAt(time.Now(), to, data) },
+		SendAt: sendAt, SendBundle: func(to chain.ValidatorID, _ bool, data []byte) { sendAt(time.Now(), to, data) },
 		ListPhones: func() (phones []mix.Phone) {
 			for _, session := range n.GetServer(id).ListSessions() {
 				phones = append(phones, filteredSession{session, n, validator})

@@ -66,7 +66,8 @@ func BenchmarkSlot(b *testing.B) {
 		send := func(_ chain.ValidatorID, data []byte) { mix.outgoing = append(mix.outgoing, data) }
 		mix.Mixer = New(Config{
 			Genesis: network.Genesis, Clock: clock, UplinkBitsPerSecond: 20e6, Answer: answerAll, ListPhones: func() []Phone { return phones },
-			SendBundle: send, SendAt: func(_ time.Time, to chain.ValidatorID, data []byte) { send(to, data) },
+			SendBundle: func(to chain.ValidatorID, _ bool, data []byte) { send(to, data) },
+			SendAt:     func(_ time.Time, to chain.ValidatorID, data []byte) { send(to, data) },
 		})
 		mix.startedAt, mix.loops.nextLoop = time.Now().AddDate(-1, 0, 0), time.Now().Add(time.Hour)
 		mix.keys, _ = mixkey.NewRing(network.GetValidator(network.Genesis.Members[id].Name).MixSeed, nil).Update(network.Directory, id, 0)

@@ -186,7 +186,7 @@ func (n *churnNetwork) startMixer(process *churnProcess) {
 	}
 	process.mixer = New(Config{
 		Genesis: n.genesis, Clock: clock, Scheme: chaintest.AdditiveScheme{}, Signer: process.signer, Links: process,
-		SendAt: sendAt, SendBundle: func(to chain.ValidatorID, data []byte) { sendAt(time.Now(), to, data) },
+		SendAt: sendAt, SendBundle: func(to chain.ValidatorID, _ bool, data []byte) { sendAt(time.Now(), to, data) },
 		SendsProbes: true, UplinkBitsPerSecond: 20e6, Answer: repeatRequests,
 		ListPhones: func() []Phone {
 			n.mutex.Lock()

@@ -189,7 +189,7 @@ func (n *testNetwork) startMixer(id chain.ValidatorID) {
 			n.update(func() { size = n.phoneBacklog })
 			return size
 		},
-		SendAt: sendAt, SendBundle: func(to chain.ValidatorID, data []byte) { sendAt(time.Now(), to, data) },
+		SendAt: sendAt, SendBundle: func(to chain.ValidatorID, _ bool, data []byte) { sendAt(time.Now(), to, data) },
 		ListPhones: func() (phones []Phone) {
 			n.update(func() {
 				for _, phone := range n.phones {

@@ -51,8 +51,8 @@ type Config struct {
 	Signer  chain.Signer
 	// SendAt sends a message to another validator at a local time.
 	SendAt func(departure time.Time, to chain.ValidatorID, message []byte)
-	// SendBundle sends a message for which the recipient waits, so that one lost datagram should cost no time.
-	SendBundle func(to chain.ValidatorID, message []byte)
+	// SendBundle sends a message for which the recipient waits. With hasParity, one lost datagram should cost no time.
+	SendBundle func(to chain.ValidatorID, hasParity bool, message []byte)
 	// Links, if not nil, shortens the wait for a silent mix and lengthens that for a distant one.
 	Links Links
 	// OnSelfTestChange, if not nil, follows a change of IsLosingProbes.
