@@ -88,10 +88,12 @@ func TestCohortsLeaveAndReturnInTurnAndShareOneHandoff(t *testing.T) {
 		for _, phone := range phones {
 			phone.takeFrames()
 		}
+		network.update(func() { network.parityCount = 0 })
 		network.commitBlock()
 		network.advanceTo(cohortStart + 7*time.Second)
 		for index, sent := range listSent[message.Packet](network, entryID) {
-			expectNear(t, "a departure", sent.departure, cohortStart-time.Duration(cohortCount-1-index)*170*millisecond+hopDelay)
+			boundary := cohortStart - time.Duration(cohortCount-1-index)*170*millisecond
+			expectWithin(t, "a departure", sent.departure, boundary+hopDelay, 34*millisecond)
 			frames := phones[index].takeFrames()
 			if len(frames) != 1 || !hasAnswer(frames, keys[index]) {
 				t.Fatalf("cohort %d got %d frames, expected one with its answer", index, len(frames))
@@ -99,10 +101,33 @@ func TestCohortsLeaveAndReturnInTurnAndShareOneHandoff(t *testing.T) {
 			expected := cohortStart + commitOffset + 2*linkDelay + time.Duration(index)*cohortUploadTime
 			expectWithin(t, "a frame", frames[0].at, expected, pacedFrameMargin)
 		}
+		network.update(func() {
+			if expected := 2 * 4 * 4 * parityCohortCount; network.parityCount != expected {
+				t.Errorf("%d bundles have parity, expected %d", network.parityCount, expected)
+			}
+		})
 		if count := len(idle.takeFrames()); count != 1 {
 			t.Errorf("a phone without a packet got %d frames, expected 1", count)
 		}
 	})
+}
+
+func TestEarlyCohortsLeaveOnAGridAndAcceptNoLaterFrame(t *testing.T) {
+	genesis := &chain.Genesis{Time: time.Unix(0, 0), Parameters: chain.GetDefaultParameters("")}
+	for cohort, expectedCount := range map[chain.Cohort]int{0: 99, chain.NewCohort(3, 4): 99, chain.NewCohort(2, 4): 3} {
+		label, departures := onion.Label{Slot: 1, IsBatched: true, Cohort: cohort}, make(map[time.Time]bool)
+		for delay := millisecond; delay < 100*millisecond; delay += millisecond {
+			end := genesis.GetSlotStart(1).Add(delay - cohort.GetOffset(slotLength))
+			departure, isInTime := GetEntryDeparture(genesis, label, end, delay)
+			if _, acceptsLater := GetEntryDeparture(genesis, label, end.Add(1), delay); !isInTime || acceptsLater || departure.Before(end) {
+				t.Fatalf("cohort %d, delay %v: isInTime is %t, acceptsLater %t, and it leaves %v after its delay", cohort, delay, isInTime, acceptsLater, departure.Sub(end))
+			}
+			departures[departure] = true
+		}
+		if len(departures) != expectedCount {
+			t.Errorf("cohort %d has %d times of departure, expected %d", cohort, len(departures), expectedCount)
+		}
+	}
 }
 
 func TestOneLateExitAddsLessThanHalfASecondToAllCohortsTogether(t *testing.T) {

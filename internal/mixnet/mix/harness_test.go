@@ -80,6 +80,7 @@ type testNetwork struct {
 	mixers       []*Mixer
 	sent         []sentMessage
 	phoneBacklog int
+	parityCount  int
 	isFetching   bool
 	// isBlocked, if not nil, selects the messages that are lost.
 	isBlocked func(sentMessage) bool
@@ -189,7 +190,12 @@ func (n *testNetwork) startMixer(id chain.ValidatorID) {
 			n.update(func() { size = n.phoneBacklog })
 			return size
 		},
-		SendAt: sendAt, SendBundle: func(to chain.ValidatorID, _ bool, data []byte) { sendAt(time.Now(), to, data) },
+		SendAt: sendAt, SendBundle: func(to chain.ValidatorID, hasParity bool, data []byte) {
+			if hasParity {
+				n.update(func() { n.parityCount++ })
+			}
+			sendAt(time.Now(), to, data)
+		},
 		ListPhones: func() (phones []Phone) {
 			n.update(func() {
 				for _, phone := range n.phones {

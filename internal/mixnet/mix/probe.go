@@ -216,7 +216,7 @@ func (r *prober) sendProbe(now time.Time, slot uint64, p *probe) {
 		r.byMarker[p.marker] = p
 	}
 	var reason dropReason
-	departure, own := r.getBoundary(label).Add(drawn.EntryDelay), &circuit{label: label, probe: p}
+	departure, own := r.getSlotStart(slot).Add(getDepartureOffset(r.config.Genesis, label, drawn.EntryDelay)), &circuit{label: label, probe: p}
 	switch r.state.Self {
 	case middle:
 		reason = r.forward(departure.Add(drawn.Middle.Delay), p.path[2], own, envelope.SealInner(body))

@@ -16,8 +16,21 @@ func GetEntryDeparture(genesis *chain.Genesis, label onion.Label, arrival time.T
 	if genesis.Parameters.Schedule != chain.ScheduleSlotted {
 		return arrival.Add(delay), true
 	}
-	departure = genesis.GetSlotStart(uint64(label.Slot)).Add(delay - label.Cohort.GetOffset(genesis.Parameters.BlockInterval))
-	return departure, !arrival.After(departure)
+	start := genesis.GetSlotStart(uint64(label.Slot))
+	inTime = !arrival.After(start.Add(delay - label.Cohort.GetOffset(genesis.Parameters.BlockInterval)))
+	return start.Add(getDepartureOffset(genesis, label, delay)), inTime
+}
+
+// getDepartureOffset returns when an entry forwards a batched packet, from the start of its slot. The packets of all
+// cohorts but the last, which the hand-off waits for, leave on a grid so that they share datagrams.
+func getDepartureOffset(genesis *chain.Genesis, label onion.Label, delay time.Duration) time.Duration {
+	const gridPointsPerSlot = 300
+	offset := label.Cohort.GetOffset(genesis.Parameters.BlockInterval)
+	if offset == 0 {
+		return delay
+	}
+	step := genesis.Parameters.BlockInterval / gridPointsPerSlot
+	return (delay + step - 1).Truncate(step) - offset
 }
 
 // GetAnswerSlot returns the slot whose block, or deadline, makes the exit answer a payload packet for
