@@ -211,7 +211,7 @@ func (s *Scheduler) advance(now time.Time) (next time.Time) {
 	}
 	s.pacer.startTick(now)
 	for class := ClassMix; class < ClassSync && !s.pacer.isFull(); {
-		if s.sendFromSource(now, source, class) == 0 && s.sendDirect(now, class) == 0 {
+		if s.sendClass(now, source, class) == 0 {
 			class++
 		}
 	}
@@ -227,6 +227,21 @@ func (s *Scheduler) advance(now time.Time) (next time.Time) {
 		return source.GetDeadline()
 	}
 	return time.Time{}
+}
+
+// sendClass adds the next datagram of class to the batch and returns its wire size, or 0. The source's votes precede the
+// direct datagrams of ClassMix, which are the phone link's: late frames can fill the uplink for seconds, and a validator
+// whose Capacity message waits for them relays nothing in that round (journal/where-the-time-goes.md).
+func (s *Scheduler) sendClass(now time.Time, source Source, class Class) int {
+	if size := s.sendFromSource(now, source, class); size > 0 {
+		return size
+	}
+	if class == ClassMix {
+		if size := s.sendFromSource(now, source, ClassVote); size > 0 {
+			return size
+		}
+	}
+	return s.sendDirect(now, class)
 }
 
 // sendFromSource adds the source's next datagram of class to the batch and returns its wire size, or 0.

@@ -156,3 +156,33 @@ func TestPacerKeepsLinkBusyWhenTicksAreLate(t *testing.T) {
 		t.Errorf("backlog is %v after a long stall, expected at most %v", backlog, maxBacklog)
 	}
 }
+
+// listSource holds the number of datagrams of each class that are ready.
+type listSource struct{ counts [ClassCount]int }
+
+func (*listSource) Advance(time.Time) {}
+
+func (s *listSource) BuildDatagram(_ time.Time, class Class, buffer []byte) (Outgoing, bool) {
+	if s.counts[class] == 0 {
+		return Outgoing{}, false
+	}
+	s.counts[class]--
+	return Outgoing{Datagram: udp.Datagram{Data: append(buffer, byte(class), 1)}}, true
+}
+
+func (*listSource) GetDeadline() time.Time { return time.Time{} }
+
+func TestVotesFollowOnionsAndPrecedePhoneFrames(t *testing.T) {
+	departures, _ := runScheduler(t, Config{UplinkBitsPerSecond: uplinkBitsPerSecond}, func(s *Scheduler) {
+		time.Sleep(time.Microsecond)
+		s.SetSource(&listSource{counts: [ClassCount]int{ClassMix: 2, ClassVote: 1, ClassBulk: 1}})
+		sendDatagrams(s, ClassMix, 3)
+	})
+	var classes []Class
+	for _, sent := range departures {
+		classes = append(classes, sent.class)
+	}
+	if expected := []Class{ClassMix, ClassMix, ClassVote, ClassMix, ClassMix, ClassMix, ClassBulk}; !slices.Equal(classes, expected) {
+		t.Errorf("the classes left in the order %v, expected %v", classes, expected)
+	}
+}
