@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"strings"
 	"sync"
 	"time"
@@ -36,7 +37,8 @@ type monitor struct {
 	statusJSON []byte
 	reachable  bool
 	counters   map[string]restartableCounter
-	// lateness is the histogram of mix departures at the last observation.
+	// sentBytes and lateness, the histogram of mix departures, are those of the last observation.
+	sentBytes    [egress.ClassCount]uint64
 	lateness     egress.Histogram
 	samples      []record.Sample
 	observations []record.Observation
@@ -140,6 +142,10 @@ func (m *monitor) refreshStatus(ctx context.Context) {
 				metrics["replica.stages.exit_"+stage] = metrics["replica.stages."+stage]
 			}
 		}
+		for class, sentBytes := range status.EgressBytes {
+			metrics[fmt.Sprintf("layer_%d.sent_bytes.%v", status.Layer, egress.Class(class))] = float64(sentBytes - min(sentBytes, m.sentBytes[class]))
+		}
+		m.sentBytes = status.EgressBytes
 		lateness := status.MixLateness.Subtract(m.lateness)
 		metrics["mix_lateness_p99_ms"], m.lateness = float64(lateness.Quantile(0.99).Microseconds())/1000, status.MixLateness
 		m.observations = append(m.observations, record.Observation{
@@ -163,7 +169,9 @@ func (m *monitor) updateReleaseTimes(times mix.ReleaseTimes) {
 	}
 	data, _ := json.Marshal(times) // It holds only durations.
 	for name, value := range flattenNumbers(data) {
-		last.Metrics["mix.release_times."+name] = value
+		if last.Metrics["mix.release_times."+name] = value; value == 0 { // The median is then that of the layer.
+			delete(last.Metrics, "mix.release_times."+name)
+		}
 	}
 }
 
