@@ -103,6 +103,8 @@ type testNetwork struct {
 	sentCount  int
 	// filter may modify message, and returns whether to deliver it.
 	filter func(from, to chain.ValidatorID, message protocol.Message) bool
+	// priority is that of the message which filter has.
+	priority Priority
 	// scheme and signers replace additiveScheme and additiveKey if they are set.
 	scheme  chain.Scheme
 	signers []chain.Signer
@@ -263,6 +265,7 @@ func (n *testNetwork) checkCommit(commit Commit) {
 func (node *testNode) Send(to chain.ValidatorID, priority Priority, isReliable bool, data []byte) {
 	n, kind := node.network, protocol.Kind(data[0])
 	n.sentCounts[kind]++
+	n.priority = priority
 	if n.filter != nil || kind == protocol.KindVote {
 		message, err := protocol.Decode(data)
 		n.requireNoError(err)

@@ -130,12 +130,13 @@ func (s *shardRelay) estimateUpload() {
 	case s.isServedLast && s.streams.failedCount > 1:
 		s.servedAt = s.clock.now.Add(s.uploadTime) // The claimed rates and delays may be why the earlier rounds failed.
 	case s.isServedLast:
-		// Its shards also wait for the replies of two layers, each of which takes about as long as the mix to drain.
-		s.servedAt = s.clock.now.Add(2*s.uploadTime + 2*s.handoffDelay + repairDelay)
+		// Its shards also wait for the replies of two layers, each of which takes about as long as the mix to drain, and
+		// for those of the later cohorts.
+		s.servedAt = s.clock.now.Add(2*s.uploadTime + 2*s.handoffDelay + s.parameters.GetCohortSpan() + repairDelay)
 	case waves[0].Has(s.self):
 		s.servedAt = s.clock.now
 	default:
-		s.servedAt = s.clock.now.Add(s.uploadTime)
+		s.servedAt = s.clock.now.Add(s.uploadTime / 2) // The proposal follows the first wave.
 	}
 }
 

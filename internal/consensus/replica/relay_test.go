@@ -168,3 +168,37 @@ func TestSlowRepairsKeepTheirProgress(t *testing.T) {
 		})
 	}
 }
+
+// An entry's phones wait for its commit. Its sources have committed by the time that it asks, and replies can fill their
+// uplinks for seconds.
+func TestCommittedPeersRepairAnEntryBeforeTheirReplies(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, 12)
+	entries := n.nodes[0].store.roster.Layer(chain.LayerEntry)
+	entry, sources, repairBytes := entries[0], chain.Bitmap{}, map[Priority]int{}
+	if entry == n.getProposer().id {
+		entry = entries[1]
+	}
+	n.filter = func(from, to chain.ValidatorID, message protocol.Message) bool {
+		if message.GetKind() == protocol.KindShardRequest && from == entry {
+			sources.Set(to)
+		}
+		shard, isShard := message.(*protocol.Shard)
+		if !isShard || to != entry {
+			return true
+		}
+		if sources.Has(from) {
+			repairBytes[n.priority] += len(shard.Data)
+		}
+		return sources.Has(from)
+	}
+	for account := range 8 {
+		n.nodes[0].Submit(n.now, [][]byte{n.signPayment(account, 3000)})
+	}
+	n.runBlocks(1)
+	n.requireExecuted()
+	if urgentBytes := repairBytes[PriorityQuorum]; urgentBytes == 0 || urgentBytes > sources.Count()*maxUrgentRepairBytes {
+		t.Errorf("%d sources sent repairs of %v bytes by priority, expected 1 to %d from each before the replies",
+			sources.Count(), repairBytes, maxUrgentRepairBytes)
+	}
+}

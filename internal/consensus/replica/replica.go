@@ -36,6 +36,8 @@ type Replica struct {
 	current   *heightState
 	scheduler scheduler
 	stages    StageTimes
+	// finishedRepairs is that of the round in which this validator last committed a block, or nil.
+	finishedRepairs *repairServer
 	// storedBlock is the block of the current height if the log already holds it, as it can after a corrupt one.
 	storedBlock *blocksync.Block
 	// nextSuccessorPoll is when to ask the members of a later roster for their Status.
@@ -262,6 +264,8 @@ func (r *Replica) dispatchMessage(from chain.ValidatorID, message protocol.Messa
 			r.countDrop("future height")
 		} else if height == h.height && isMember {
 			h.handleMessage(from, message)
+		} else if request, isRequest := message.(*protocol.ShardRequest); isRequest && isMember {
+			r.finishedRepairs.handleRequest(from, request)
 		}
 	}
 }
@@ -296,6 +300,7 @@ func (r *Replica) commitDecidedBlock() {
 	if b, certificate := r.current.getDecidedBlock(); b != nil {
 		r.stages = r.current.schedule.finishStages(b, certificate)
 		round := r.current.round
+		r.finishedRepairs = round.getRepairServer()
 		r.streams.recordBlock(len(b.Execution.Body), r.current.parameters.HandoffOffset+round.handoffDelay,
 			round.getHandoffTime().Sub(round.schedule.getSlotStart()), r.stages.PrevoteQuorum)
 		r.commitBlock(b, certificate, false)

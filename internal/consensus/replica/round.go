@@ -112,6 +112,7 @@ type roundState struct {
 	pending messageBuffer
 	// isEvaluated means that the machine has been told the verdict on the proposal.
 	isEvaluated bool
+	repairs     *repairServer // nil until getRepairServer
 }
 
 func newRound(s *schedule, c components, certificates *certificateSet, candidates *candidateSet, number tendermint.Round) *roundState {
@@ -167,7 +168,7 @@ func (r *roundState) handleMessage(from chain.ValidatorID, message protocol.Roun
 		r.stream.handleLane(from, message.Part)
 		r.emit(contributionReceived)
 	case *protocol.ShardRequest:
-		r.handleShardRequest(from, message)
+		r.getRepairServer().handleRequest(from, message)
 	default:
 		if r.proposer == nil {
 			r.countDrop("not the proposer")
@@ -215,24 +216,6 @@ func (r *roundState) handleProposal(proposal *protocol.Proposal) bool {
 	r.schedule.stages.Proposal = r.schedule.getStageTime()
 	r.emit(proposalProgressed)
 	return true
-}
-
-func (r *roundState) handleShardRequest(from chain.ValidatorID, request *protocol.ShardRequest) {
-	if r.shards == nil {
-		return
-	}
-	type requestKey struct {
-		position protocol.Position
-		stripe   protocol.Stripe
-	}
-	r.server.QueueRequest(from, requestKey{r.position, request.Stripe}, func() (cost int) {
-		for _, shard := range r.shards.SelectRepairShards(from, request) {
-			cost += len(shard.Data)
-			r.outbox.send(from, PriorityRest, shard)
-		}
-		return cost
-	})
-	r.emit(requestQueued)
 }
 
 // getOwnProposal returns nil unless this validator has sent the round's proposal.
