@@ -1,10 +1,90 @@
 # Where the time goes
 
+The summary used to hold only the median validator's stage times. Those cannot tell a full uplink from a busy core or a wait, so
+`bench --activity` now samples each validator's CPU time, sent bytes and syncs every 50 ms ([method](../docs/benchmark.md#breakdown-of-a-slot)).
+
 ## Questions for separate machines
 
-On one machine, 240 validators wait for each other's cores, so it cannot show which resource a one-core validator lacks in each step.
+On one machine, 240 validators wait for each other's cores, so it cannot show which resource a one-core validator lacks.
 
 1. At the design point, is each step of a slot bound by the core, the uplink, the disk or a wait, and who is last?
 2. What limits a validator that has the whole load of a million phones: 12,500 packets a slot in its layer and blocks of 100,000 payments, on one core?
-   A relay uploads one block whatever the number of validators, so 60 validators with 250,000 phones answer that at a quarter of the cost.
+   A relay uploads one block whatever the number of validators, so 60 validators with 250,000 phones answer that at an eighth of the cost.
 3. Does the same hold with 240 validators, where each batch waits for the slowest of 80 mixes?
+
+All machines were AMD EPYC virtual machines with AVX-512 IFMA, joined by tunnels, under the link emulator. Each table is one run whose record passed its
+check. Times are seconds from the slot boundary, and medians over the full blocks. The shares cover the time from the previous step's 90% to this
+step's, in the layer that is named. A validator can compute and send at once.
+
+## The limit
+
+The slot of 10 s follows from the phones' data budget, so the slowest 1% of the payments wait 9.9 s for a packet on any hardware. The rest counts only
+link delays and bytes at the full 20 Mbit/s: no mix delay, no time to recover a lost datagram, no spare shard and no CPU time.
+
+| | design point | a million phones |
+|---|---|---|
+| the wait for a packet | 9.9 | 9.9 |
+| a 3G link, up and down | 0.36 | 0.36 |
+| seven links between validators: two hops, the hand-off, the deal, the relay and two votes | 0.42 | 0.42 |
+| two-thirds of the block, from every uplink (1.35 and 4.3 MB) | 0.36 | 1.15 |
+| an entry's frames (750 and 12,500 of 462 B) | 0.14 | 2.3 |
+| **limit of the p99** | **11.2** | **14.1** |
+
+## Before the changes: the design point at 17eaafae
+
+240 one-core machines and four phone machines. **p50 8.95 s, p99 13.92 s**, which is 1.24 times the limit. A typical payment spent 5.8 s before the boundary
+and 3.1 s after it. The slowest 1% of each part took 10.7 and 3.6 s.
+
+| step | half | 90% | last | layer | computing | sending | disk | waiting | for what |
+|---|---|---|---|---|---|---|---|---|---|
+| first shard | 1.41 | 1.42 | 1.48 | middles | 7% | 16% | 0 | 83% | mix delays, until the hand-off at 1.15 |
+| exits have the block | 1.73 | 1.76 | 1.81 | all | 8 to 26% | 94% | 0 | 6 to 11% | |
+| exits reply | 1.89 | 1.95 | 2.04 | exits | 56% | 91% | 2% | 9% | |
+| middles reply | 2.34 | 2.40 | 2.43 | middles | 27% | 43% | 0 | 47% | the exits' uplinks, which send 76% of the time |
+| prevote quorum, from the first shard | 2.37 | 2.38 | 2.44 | all | 17 to 24% | 65 to 87% | 1% | 14 to 28% | two links, through a collector |
+| commit | 2.54 | 2.56 | 2.79 | entries | 14% | 1% | 2% | 86% | two links, through a collector |
+| entries reply | 2.70 | 2.74 | 2.77 | entries | 17% | 9% | 2% | 76% | the middles' uplinks |
+| whole slot | | | | all | 6% | 9 to 11% | 0 | 85 to 88% | the next slot |
+
+The tails are under 0.25 s. The last exits to reply were slower machines: they used 1.26 times their layer's CPU time for the same work, their cores
+were 100% busy with the tunnel included, and a tenth of the exits made up 58% of them. The last to commit were the middles of the third wave, by design.
+The sampler itself took 0.4% of a core in this run, most of it for opening `/proc/stat`, which it now keeps open.
+
+So the uplink is the limit from the first shard to the replies, and the rest is waiting. Smaller packets, a smaller block and an earlier hand-off are what can help.
+
+## A validator with the load of a million phones
+
+`quarter-million.toml`, with the phones on their entries' hosts and each validator pinned to one core. The tunnel runs on another core.
+
+| commit | request; reply | p50 | p99 | entry's uplink in use | cores in use: entry, middle, exit |
+|---|---|---|---|---|---|
+| 77312f48, with cohorts | 240; 496 B | 15.5 | 22.9 | 77% | 22%, 15%, 14% |
+| 1b8034bf, with the outcome tree and the earlier hand-off | 240; 320 B | 12.8 | 17.9 | 72% | 21%, 18%, 14% |
+
+I had expected the entry's core to be the limit, as it was for 480,000 phones before. It never was.
+
+## A million phones: the first run, at bf4aa6af
+
+**p50 13.2 s, p99 20.5 s**, and 927 MB. Eleven of the fourteen full slots had a p99 of 17.6 to 18.3 s, and three had 21.2 to 21.8 s.
+
+| step | half | 90% | last | layer | computing | sending | disk | waiting | for what |
+|---|---|---|---|---|---|---|---|---|---|
+| first shard | 1.23 | 1.27 | 1.33 | middles | 8% | 23% | 0 | 76% | mix delays |
+| exits have the block | 2.09 | 2.10 | 2.14 | entries; others | 8%; 7 to 53% | 79%; 94% | 0 | 20%; 6% | entries that were no relays |
+| exits reply | 2.35 | 2.47 | 2.74 | exits | 80% | 94% | 2% | 3% | |
+| prevote quorum, from the first shard | 3.50 | 3.51 | 3.65 | entries; others | 33%; 20 to 35% | 73%; 93% | 0 | 22%; 7% | the same |
+| commit | 3.68 | 6.27 | 6.73 | all | 11 to 23% | 77 to 87% | 0 | 9 to 17% | |
+| middles reply to the last cohort | 5.83 | 5.87 | 5.94 | middles and exits | 11 to 21% | 91% | 0 | 8% | |
+| entries reply to the last cohort | 6.38 | 6.45 | 6.48 | entries | 20% | 93% | 0 | 7% | |
+| whole slot | | | | entries; exits | 22%; 16% | 70%; 48% | 0 | 27%; 49% | |
+
+The tail of the commit is the third wave, which gets its shards after the replies and which nobody waits for. The run showed four things that 60 validators had not.
+
+| finding | how it showed | change |
+|---|---|---|
+| One late slot made the next ones late | Entries sent 73% of the time while the others sent 93%, and their shard counters were a fifth lower. Late frames had kept their `Capacity` messages in the queue, so they were no relays, and the block took half as long again. | Votes leave before the phone link's datagrams. |
+| An entry that lacked a few shards was seconds late | First frames at up to 6.7 s, and 779 shard requests. A quorum commits before the request is due, and peers ignored requests of a finished height. The entry then downloaded 4.3 MB at the lowest priority. | Peers keep the last block's stripes, and send the first 64 KiB of repairs before their replies. The second wave asks after half of the upload time, not all of it. |
+| Replies took 5.8 MB of each uplink, where 4.05 MB are payload | With 80 mixes in a layer a cohort's bundle is three datagrams, and had a fourth for parity. | [Cohorts](cohorts.md) |
+| Frames took 2.5 s longer than their bytes in the slot after the load's step | The slot before had been 1.6 s later than announced. | [Link trims](link-trims.md) |
+
+I first changed only the repairs' priority. Its test then saw no repair at all, which is how the ignored requests were found.
