@@ -6,13 +6,17 @@ import (
 	"cmp"
 	"flag"
 	"fmt"
+	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 	"unicode/utf8"
 
 	"github.com/chromedp/chromedp"
@@ -208,6 +212,26 @@ func (r *recipient) connectAndSell(buyer *phone) {
 	r.waitForMessage("sold", "sale.accepted")
 }
 
+// requireOtherProgramIgnored serves a page on the port of the stopped wallet. The open tab must stay stopped and inert.
+func (r *recipient) requireOtherProgramIgnored() {
+	listener, err := new(net.ListenConfig).Listen(r.t.Context(), "tcp", r.waitForValue("location.host"))
+	requireNoError(r.t, err)
+	var requestCount atomic.Int32
+	server := wallet.NewHTTPServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		_, _ = fmt.Fprint(writer, "<header></header><main>another program</main>")
+		requestCount.Add(1)
+	}))
+	go func() { _ = server.Serve(listener) }()
+	defer wallet.StopHTTPServer(server)
+	// The tab has handled one response when it sends the next request.
+	for deadline := time.Now().Add(stepTimeout); requestCount.Load() < 2 && time.Now().Before(deadline); {
+		time.Sleep(50 * time.Millisecond)
+	}
+	if state := r.waitForValue(`document.querySelector("main").inert ? "inert" : document.body.innerText`); state != "inert" || requestCount.Load() < 2 {
+		r.t.Errorf("after %d requests the page is not inert:\n%s", requestCount.Load(), state)
+	}
+}
+
 func (w *consoleWeek) restoreRecipient(r *recipient, phrase, invitation string) {
 	r.tapOnce("#restore")
 	r.typeText("phrase", strings.Join(strings.Fields(phrase), " "))
@@ -262,6 +286,7 @@ func TestEndToEndRecipientUsesOnlyThePage(t *testing.T) {
 
 	w.killCommand(first.process)
 	first.waitForMessage("stopped", "stopped")
+	first.requireOtherProgramIgnored()
 	second := w.startRecipient(t, "second", "ar", "")
 	w.restoreRecipient(second, phrase, invitation)
 	second.waitForText("second-balance", "+40.00 XTS", "32.50 XTS", "+5.00 XTS")
