@@ -43,6 +43,8 @@ So the PIN only guards the page, and the screen on which it is chosen says that.
 which the holder of the phone can set. The attempt is stored before the comparison, so a power cut or a full disk gives no free guess. A blocked PIN
 does not prevent erasing, since a user without the phrase could otherwise never enrol that phone again, and erasing moves no money.
 
+The phrase was first the direct answer to the post of the PIN. In Chromium, Back then offered to resend that post, PIN included. It now has an address that works once.
+
 ## Checks
 
 Opening Home makes one query. Its live updates make none, or a page that is left open would show the guard exit every online hour, which is what the mode

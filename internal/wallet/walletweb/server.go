@@ -5,7 +5,7 @@
 // not, since browsers send cookies to every port of a host. The Host header must be the listener's, which excludes DNS
 // rebinding. Cross-origin form posts are refused.
 //
-// Every post that changes something is answered with a redirect, so Back and reload never repeat one.
+// Every post is answered with a redirect, so Back and reload never repeat one.
 package walletweb
 
 import (
@@ -42,6 +42,7 @@ type Server struct {
 	routes        http.Handler
 	drafts        draftCache
 	names         nameCache
+	phraseToken   atomic.Pointer[string]
 	frameCount    atomic.Uint32
 	assembler     wallet.Assembler
 
@@ -74,7 +75,8 @@ func newServer(process *wallet.Process, host string) *Server {
 		"GET /pin":         server.showForm("pin"),
 		"POST /pin":        server.changePIN,
 		"GET /see-phrase":  server.showForm("see-phrase"),
-		"POST /see-phrase": server.showPhraseAfterPIN,
+		"POST /see-phrase": server.authorizePhrase,
+		"GET /phrase":      server.showPhraseOnce,
 
 		"GET /scan":  server.showForm("scan"),
 		"POST /scan": server.handleScan,

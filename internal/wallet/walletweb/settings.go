@@ -1,6 +1,7 @@
 package walletweb
 
 import (
+	"crypto/rand"
 	"net/http"
 	"net/url"
 
@@ -32,10 +33,20 @@ func (s *Server) changePIN(writer http.ResponseWriter, request *http.Request) {
 	s.redirectOrRetry(writer, err, "pin", "settings", "saved", "1")
 }
 
-// showPhraseAfterPIN answers the post itself, so that no address shows the phrase again.
-func (s *Server) showPhraseAfterPIN(writer http.ResponseWriter, request *http.Request) {
+func (s *Server) authorizePhrase(writer http.ResponseWriter, request *http.Request) {
 	if err := s.session.Settings.CheckPIN(request.FormValue("pin")); err != nil {
 		s.redirectToDraft(writer, "see-phrase", draft{}, err)
+		return
+	}
+	token := rand.Text()
+	s.phraseToken.Store(&token)
+	redirect(writer, "phrase", "token", token)
+}
+
+// showPhraseOnce uses up the token of authorizePhrase, so that Back and reload ask for the PIN again.
+func (s *Server) showPhraseOnce(writer http.ResponseWriter, request *http.Request) {
+	if token := s.phraseToken.Swap(nil); token == nil || *token != request.FormValue("token") {
+		redirect(writer, "see-phrase")
 		return
 	}
 	s.showPhrase(writer, request)

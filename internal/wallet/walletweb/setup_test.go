@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"net/netip"
-	"net/url"
 	"os"
 	"regexp"
 	"strings"
@@ -236,8 +235,9 @@ func TestPINAttemptsAreLimitedAcrossPagesAndRestarts(t *testing.T) {
 	}
 	confirmPayment("", "type your PIN")
 	confirmPayment("0000", "Tries left: 9")
-	if response := phone.serveRequest(phone.buildPost("see-phrase", url.Values{"pin": {testPIN}}, nil)); !strings.Contains(response.Body.String(), phrase[:5]) {
-		t.Fatalf("the right PIN did not show the phrase:\n%s", response.Body)
+	phone.submitForm("see-phrase", map[string]string{"pin": testPIN}, nil, "<li>"+phrase[:5])
+	if phone.openPath(phone.path); phone.hasText("<li>") {
+		t.Fatalf("the address shows the phrase again:\n%s", phone.body)
 	}
 	for attempt := 1; attempt < wallet.MaxPINAttempts; attempt++ {
 		fields := map[string]string{"pin": "0000", "mode": "codes", "new_pin": "1111", "new_pin_again": "1111", "confirmation": ledger.FormatAccount(7)}

@@ -95,8 +95,11 @@ addEventListener("click", async (event) => {
 
 document.addEventListener("visibilitychange", () => { wasHidden ||= document.hidden; });
 
-// Back must not show the recovery phrase again without the PIN.
-addEventListener("pagehide", () => document.querySelector("[data-private]")?.remove());
+// Back must neither show the recovery phrase nor restore a typed PIN.
+addEventListener("pagehide", () => {
+  document.querySelector("[data-private]")?.remove();
+  for (const field of document.querySelectorAll("input")) if (field.type === "password") field.value = "";
+});
 
 // Back restores a review from the browser's memory, although it may have been confirmed since.
 addEventListener("pageshow", (event) => { if (event.persisted && document.querySelector("#confirm, #waiting, main:not(:has(*))")) location.reload(); });
