@@ -31,7 +31,7 @@ func (w *wallet) routeQuery(planned *ledger.Query, isSent bool) bool {
 }
 
 // isQueryForOrders reports whether a payment that the phone is sending may have caused query. Such a query takes the
-// payment's route, since a middle that saw the guard would learn that the phone is paying.
+// payment's route, so that a payment neither waits for the guard nor shows it that the phone sends its own.
 func (w *wallet) isQueryForOrders(query *ledger.Query) bool {
 	isListPage := w.queries.scan == nil && w.canReadList() && query.End == w.listReader.Cursor
 	return query.Kind == ledger.QuerySent && !isListPage && slices.ContainsFunc(w.book.Orders, func(order *orderbook.Order) bool {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"crypto/ed25519"
 	"flag"
 	"fmt"
 	"maps"
@@ -285,4 +286,41 @@ func TestEntryThatWithholdsRepliesShowsAQueryToFewExits(t *testing.T) {
 			n.t.Error("expected at most 3")
 		}
 	})
+}
+
+// The middle sees each packet's exit.
+func TestChecksTakeFreshExits(t *testing.T) {
+	runGuardNetwork(t, useShortDelays, func(n *guardNetwork) {
+		phone, packetCounts, total := n.connectPhone(0, lossless), map[int]int{}, 0
+		n.Update(func() {
+			for id, validator := range n.Validators {
+				validator.AcceptMessage = func(_ chain.ValidatorID, data []byte) bool {
+					content, _ := message.DecodePeerMessage(data)
+					if packet, isPacket := content.(message.Packet); isPacket && packet.Label.IsBatched && len(packet.Data) == message.InnerPacketSize {
+						packetCounts[id]++
+						total++
+					}
+					return true
+				}
+			}
+		})
+		for range 40 {
+			n.checkBalances(10, phone)
+		}
+		guard := n.takeGuard()
+		n.Update(func() {
+			if total < 40 || packetCounts[guard] > total/3 {
+				n.t.Errorf("%d of %d packets go to the guard, expected about one in %d", packetCounts[guard], total, guardTestExitCount)
+			}
+		})
+	})
+}
+
+func TestLongestQueryFitsAGuardLayer(t *testing.T) {
+	const maxHeight = 1 << 32 // 1,300 years of blocks
+	query := ledger.Query{Kind: ledger.QueryReceived, Account: 1 << 27, End: ledger.Checkpoint{Count: maxHeight, Height: maxHeight}}
+	request := query.Sign(chain.Hash{}, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+	if size := len(ledger.SelectHeight(maxHeight - 1).AddTo(request)); size > message.MaxGuardRequestSize {
+		t.Errorf("the query has %d bytes, and a guard layer holds %d", size, message.MaxGuardRequestSize)
+	}
 }

@@ -220,7 +220,7 @@ func TestOfflineBuyerOfALargeNetworkUsesCodes(t *testing.T) {
 	})
 }
 
-func TestSellerOfALargeNetworkSeesAnArrivalWithinOneSlot(t *testing.T) {
+func TestSellerOfALargeNetworkSeesAnArrivalOneSlotAfterThePayer(t *testing.T) {
 	runLargeNetwork(t, func(n *largeNetwork) {
 		seller, buyer := n.connectPhone(1, lossless), n.connectPhone(0, lossless)
 		poll := func(duration time.Duration, isDone func() bool) {
@@ -234,7 +234,8 @@ func TestSellerOfALargeNetworkSeesAnArrivalWithinOneSlot(t *testing.T) {
 		// The payments follow each other at once, and then fall into each phase of the seller's first and second parts.
 		for index := range 8 {
 			poll(time.Duration(2*(index/2))*slotLength, func() bool { return false })
-			key, amount, timeout := fmt.Sprint(index), uint64(10+index), 2*time.Second
+			// The guard answers from the block before the slot's.
+			key, amount, timeout := fmt.Sprint(index), uint64(10+index), slotLength+2*time.Second
 			if index%2 == 1 {
 				n.loseAnswer(1, 0, ledger.IsArrivals)
 				timeout += slotLength

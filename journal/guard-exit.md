@@ -17,7 +17,7 @@ With daily checks for 26 weeks, one exit of 80 named 94% of the phones that conn
 | Every *n*-th packet goes to the guard, and queries wait for it (reasoned) | A payment in that packet either waits a slot or shows the guard to builders. It also shows every phone's guard to an entry with middles. |
 
 The chosen one has a price that the first design had not counted: an entry with 8 of the middles finds the guard of 95% of the phones that are online 3% and check daily. That shows when a phone
-probably checks, and not its account. [Each option that hides this](query-routes.md) moves the leak elsewhere.
+probably checks, and not its account. A [relay](query-routes.md) has since replaced the route and the rule for skipping that are described here.
 
 ## The onion is built after the wallet has chosen
 

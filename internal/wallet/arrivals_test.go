@@ -31,7 +31,7 @@ func waitForIncoming(n *phonenet.Network, session *Session, expectedCount int) {
 	n.Require(session.Client.RequestIncoming())
 	n.WaitUntil("the incoming payments are read", 5*time.Minute, func() bool {
 		balance := session.Client.GetBalance()
-		return balance.Height > height && !balance.QueryPending && len(session.Client.ListIncoming()) == expectedCount
+		return balance.Height >= height && !balance.QueryPending && len(session.Client.ListIncoming()) == expectedCount
 	})
 }
 

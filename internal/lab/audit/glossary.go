@@ -19,7 +19,7 @@ var glossary = []term{
 	{"Cohort", "The phones whose packets leave together and mix with each other. A network of under 120,000 phones has one."},
 	{"Lead", "How long before its slot a phone sends."},
 	{"Carried payment", "A payment that the seller's phone sends for the buyer."},
-	{"Guard", "The one exit to which a wallet sends its own queries, such as balance checks."},
+	{"Guard", "The one exit that can read a wallet's own queries, such as balance checks."},
 	{"Link observer", "Sees the time and size of every packet on every link."},
 	{"With the ledger", "Also knows each payment's account and block, as every validator does."},
 	{"Proposer", "The validator that builds a block. It also sees the exit of each payment."},

@@ -24,18 +24,18 @@ func describePresence(report *presence.Report) []section {
 	}
 	queries := section{
 		Title: formatPresenceTitle(report) + ": balance checks, all payments carried",
-		Note: fmt.Sprintf("Share of accounts whose phone the malicious exits name, while %.0f%% of the exits are down. An entry with as many middles names only the guard.",
+		Note: fmt.Sprintf("Share of accounts whose phone the malicious exits name, while %.0f%% of the exits are down.",
 			100*presence.ExitFailureShare),
-		Rows: [][]string{{"phones", "checks a week", "malicious mixes", "phone named", "phone named without a guard", "guard named by the entry"}},
+		Rows: [][]string{{"phones", "checks a week", "malicious mixes", "phone named", "phone named without a guard"}},
 	}
 	for _, r := range report.Queries {
 		queries.Rows = append(queries.Rows, []string{
-			r.Phones, fmt.Sprint(r.ChecksPerWeek), fmt.Sprint(r.MixCount), formatShare(r.Guard), formatShare(r.FreshExits), formatShare(r.GuardFound),
+			r.Phones, fmt.Sprint(r.ChecksPerWeek), fmt.Sprint(r.MixCount), formatShare(r.Guard), formatShare(r.FreshExits),
 		})
 	}
 	routes := section{
 		Title: formatPresenceTitle(report) + ": routes of balance checks, against a tenth of the middles or exits",
-		Note:  fmt.Sprintf("In the product, %s. Cells are shares of phones that never pay.", presence.GuardExit),
+		Note:  fmt.Sprintf("In the product, %s. Cells are shares of phones that never pay.", presence.RelayedCover),
 		Rows:  [][]string{{"phones", "checks a week", "design", "named by the exits", "checks seen by the entry with middles", "the same with exits"}},
 	}
 	for _, r := range report.Routes {
@@ -63,17 +63,6 @@ func evaluatePresence(report *presence.Report) (verdicts []Verdict) {
 				Succeeds:  r.Guard > partlyIdentifiedShare, Result: fmt.Sprintf("Identifies %s of the phones.", formatShare(r.Guard)),
 			})
 		}
-	}
-	for _, r := range report.Sales {
-		verdict := Verdict{
-			Setting:   fmt.Sprintf("%s, a seller who checks in the %d slots up to each sale", formatPresenceTitle(report), presence.SlotsPerSale),
-			Adversary: fmt.Sprintf("the phone's entry with %d of the middles", r.MiddleCount),
-			Result:    fmt.Sprintf("Does not identify the phone in %d sales.", presence.MaxSaleCount),
-		}
-		if verdict.Succeeds = r.IdentifiedAfter > 0; verdict.Succeeds {
-			verdict.Result = fmt.Sprintf("Identifies the phone after %d sales.", r.IdentifiedAfter)
-		}
-		verdicts = append(verdicts, verdict)
 	}
 	return verdicts
 }

@@ -4,6 +4,7 @@
 //	                                       ├─ circuit.go: forward after the delay, and remember the way back
 //	packet ─────── unwrap.go ─┬─ middle ───┘
 //	                          └─ exit: hold until the slot's block is executed, then answer
+//	                             └─ relay.go, guard.go: meanwhile pass cover and queries on to their guard exits
 //	reply ──────── batcher: wait for the whole layer, then let the middle or the entry pass on a cohort's replies at once
 //	               or, if it is not batched, pass it on after an exponential delay
 //
@@ -68,7 +69,7 @@ type Config struct {
 	CountDelayedFrames func() uint64
 	// IsRelayingToExits, if not nil, reports whether the exits wait for shards from this validator.
 	IsRelayingToExits func() bool
-	// Answer uses the latest committed state.
+	// Answer uses the latest committed state. Two goroutines may call it at once.
 	Answer AnswerFunc
 	// IsFetching, if not nil, reports whether old blocks for some answer are on their way from other validators.
 	IsFetching func() bool
@@ -95,6 +96,7 @@ type Mixer struct {
 	entry     *entry
 	middle    *middle
 	exit      *exit
+	guard     *guard
 	batcher   *batcher
 	prober    *prober
 	loops     *loopMonitor
@@ -115,6 +117,7 @@ func New(config Config) *Mixer {
 	m.entry = &entry{core: shared, batcher: m.batcher, phones: make(map[Phone]*phoneState)}
 	m.middle = &middle{core: shared, batcher: m.batcher}
 	m.exit = &exit{core: shared, prober: m.prober}
+	m.guard = &guard{core: shared, exit: m.exit, dealer: route.NewSource()}
 	return m
 }
 
@@ -202,7 +205,7 @@ func (m *Mixer) advance(now time.Time) time.Time {
 	m.dispatchArrivals(now, arrivals)
 	m.entry.announceResumption(now)
 	for _, step := range [...]func(time.Time) time.Time{
-		m.advanceExit, m.advanceBatches, m.entry.advanceDownlink, m.loops.advanceLoops, m.prober.advanceProbes,
+		m.exit.closeRelay, m.guard.advanceRounds, m.advanceExit, m.advanceBatches, m.entry.advanceDownlink, m.loops.advanceLoops, m.prober.advanceProbes,
 	} {
 		deadline = gridtimer.Earliest(deadline, step(now))
 	}
@@ -244,6 +247,10 @@ func (m *Mixer) dispatchArrivals(now time.Time, arrivals []arrival) {
 			packets = append(packets, &arrivedPacket{at: item.at, from: item.from, Layer: layer})
 		case message.Replies:
 			m.handleReplies(item.at, item.from, content)
+		case message.GuardRequests:
+			m.countDrop(m.guard.handleRequests(now, item.from, content))
+		case message.GuardAnswers:
+			m.exit.handleGuardAnswers(item.from, content)
 		case message.ReleaseRequest:
 			m.middle.handleReleaseRequest(item.from, content)
 		case message.Probe:

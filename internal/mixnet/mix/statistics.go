@@ -28,6 +28,7 @@ const (
 	dropLateFrame         dropReason = "late_frame"
 	dropExcessPayload     dropReason = "excess_payload_in_slot"
 	dropLateReply         dropReason = "late_reply"
+	dropLateGuardAnswers  dropReason = "late_guard_answers"
 	dropLatePacket        dropReason = "late_packet"
 	dropUnknownCircuit    dropReason = "unknown_circuit"
 	dropExitFull          dropReason = "exit_full"

@@ -30,7 +30,7 @@ func (n *testNetwork) findProbe(middles, exits []chain.ValidatorID, frames [][]b
 			return nil
 		}
 		if inner := n.unwrapLayer(exits, label, outer.Content); inner != nil {
-			if message.BodyKind(inner.Content[0]) == message.BodyCover {
+			if message.BodyKind(inner.Content[0]) != message.BodyRequest {
 				return frame
 			}
 			return frames[1-index]

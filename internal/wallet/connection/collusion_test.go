@@ -42,7 +42,7 @@ func (n *testNetwork) answerOnlyCover(colluders []chain.ValidatorID, shouldAnswe
 			return false
 		}
 		exit := n.unwrapLayer(colluders, label, middle.Content)
-		if exit != nil && message.BodyKind(exit.Content[0]) == message.BodyCover {
+		if exit != nil && message.BodyKind(exit.Content[0]) != message.BodyRequest {
 			reply := message.SealAnswer(&exit.ReplyKey, nil)
 			middle.ReplyKey.Mask(reply)
 			go func() { _ = session.Send(message.Downlink{Tag: uplink.Tag, Reply: reply}.Encode(), slotLength) }()

@@ -1,18 +1,24 @@
 package connection
 
 import (
-	cryptorand "crypto/rand"
-	"slices"
-	"time"
-
-	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
 	"github.com/bilvana/mixledger/internal/mixnet/onion"
 )
 
-// Every payload packet gets an ordinary envelope before the wallet selects its contents. For a query that goes to the
-// guard exit, the wallet's goroutine then builds a second one, without c.mutex. So a query changes neither the time of a
-// packet nor the distribution of its middle and delays, and never takes the packet of a payment that is entered late.
+// Every payload onion gets a layer for the guard before the wallet selects its contents. A query or cover leaves in that
+// layer, which the onion's exit relays, and a payment leaves without it. So no route depends on a packet's contents, and
+// only the guard can tell a query from cover. See journal/query-routes.md.
+
+// payloadPath is the onion of a payload packet or of a probe.
+type payloadPath struct {
+	*onion.Envelope
+	// guardLayer is nil if no exit has a usable key.
+	guardLayer *onion.GuardLayer
+	// isFirstGuard is set if guardLayer is for the account's first guard. Cover goes to no other, since exits can count it
+	// and so would learn the phone's later guards too.
+	isFirstGuard bool
+}
 
 // guardState belongs to the queries that the wallet has passed to RouteToGuard.
 type guardState struct {
@@ -21,7 +27,8 @@ type guardState struct {
 	queryNumber uint64
 }
 
-// RouteToGuard makes the request with number leave for the guard exit or not at all. Call it before submitting the request.
+// RouteToGuard makes the request with number leave for the guard exit or not at all. It must have at most
+// message.MaxGuardRequestSize bytes. Call it before submitting the request.
 func (c *Connection) RouteToGuard(number uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -50,73 +57,53 @@ func (c *Connection) ResetGuard(number uint64) {
 	c.schedule.guard.selector.Reset(number)
 }
 
-// buildGuardEnvelope runs without c.mutex. It returns packet.envelope with the guard as the exit of each path but the
-// probe, or nil if the request with number is no query for the guard or must not leave in packet.
-func (c *Connection) buildGuardEnvelope(packet *payloadPacket, number uint64) *envelope {
-	c.mutex.Lock()
-	ordinary := packet.envelope
-	routes, linkKey := c.drawGuardRoutes(packet, number)
-	c.mutex.Unlock()
-	if routes == nil {
+// addGuardLayer returns the path of built, which may be nil.
+func (c *Connection) addGuardLayer(built *onion.Envelope, inputs envelopeInputs) *payloadPath {
+	if built == nil {
 		return nil
 	}
-	built := &envelope{paths: slices.Clone(ordinary.paths), probe: ordinary.probe, inputs: ordinary.inputs}
-	for index, path := range built.paths {
-		if path == built.probe {
-			continue
+	state, view, path := &c.schedule.guard, c.lightClient.GetView(), &payloadPath{Envelope: built}
+	view.Live = view.Live.Subtract(inputs.suspects)
+	label := message.GetGuardLabel(built.Route.Slot, view.Roster.Parameters)
+	for range maxRouteDraws {
+		guard := state.selector.SelectGuard(&view, state.queryNumber+1)
+		if layer, err := onion.NewGuardLayer(uint16(guard), view.GetMixKey(guard), label, c.random); err == nil {
+			path.guardLayer, path.isFirstGuard = layer, guard == state.selector.GetFirstGuard(view.Roster)
+			break
 		}
-		var err error
-		if built.paths[index], err = onion.NewEnvelope(routes[index], cryptorand.Reader); err != nil {
-			c.mutex.Lock()
-			defer c.mutex.Unlock()
-			c.schedule.guard.selector.Skip(linkKey) // The keys of the middle have been usable for the ordinary path.
-			return nil
+		state.selector.Skip(view.Roster.Members[guard].LinkKey)
+	}
+	return path
+}
+
+// omitsQuery draws whether packet is cover in place of a query for the guard, which tests a suspected guard.
+func (c *Connection) omitsQuery(packet *payloadPacket) bool {
+	return c.schedule.guard.selector.IsSuspected() && packet.mayCheckGuard && c.random.IntN(2) == 0
+}
+
+// encodeBody returns the body for request, which is nil for cover. It does the same work whatever the result is.
+func (p *payloadPath) encodeBody(request []byte, isGuarded bool) []byte {
+	var query []byte
+	if isGuarded {
+		query, request = request, nil
+	}
+	body := message.EncodeBody(message.BodyCover, nil)
+	if p.guardLayer != nil {
+		if relayed := message.EncodeGuardBody(p.guardLayer, query); isGuarded || p.isFirstGuard {
+			body = relayed
 		}
 	}
-	return built
+	if direct := message.EncodeBody(message.BodyRequest, request); request != nil {
+		return direct
+	}
+	return body
 }
 
-// drawGuardRoutes returns the routes of packet.envelope with another exit hop, and that exit's link key.
-func (c *Connection) drawGuardRoutes(packet *payloadPacket, number uint64) (routes []onion.Route, linkKey chain.Key) {
-	state := &c.schedule.guard
-	if number != state.queryNumber || packet != c.schedule.next || packet.envelope == nil {
-		return nil, linkKey
-	}
-	view := c.lightClient.GetView()
-	view.Live = view.Live.Subtract(packet.envelope.inputs.suspects)
-	guard := state.selector.SelectGuard(&view, number)
-	if state.selector.IsSuspected() && packet.mayCheckGuard && c.random.IntN(2) == 0 {
-		return nil, linkKey
-	}
-	for _, path := range packet.envelope.paths {
-		drawn := path.Route
-		drawn.Exit = route.NewHop(&view, guard, drawn.Exit.Delay)
-		routes = append(routes, drawn)
-	}
-	return routes, view.Roster.Members[guard].LinkKey
-}
-
-// selectEnvelope returns the envelope in which packet leaves. A query for the guard becomes cover unless its own is current.
-func (c *Connection) selectEnvelope(packet *payloadPacket) *envelope {
-	guarded := packet.guardEnvelope
-	packet.guardEnvelope = nil
-	switch {
-	case !packet.isGuarded:
-	case guarded != nil && packet.envelope != nil && guarded.inputs == packet.envelope.inputs:
-		return guarded
-	default:
-		packet.requestNumber, packet.request, packet.isGuarded = 0, nil, false
-	}
-	return packet.envelope
-}
-
-// recordGuardFailures counts each query that the entry has forwarded and whose slot has its header. A failure of the
-// link, the entry or the chain thus shows the account to no second exit.
-func (c *Connection) recordGuardFailures(now time.Time) {
+// recordGuardFailures counts each query that its exit has relayed in time and whose slot has its header. A failure of the
+// link, the chain or a mix thus shows the account to no second exit, and neither does an entry that drops or delays packets.
+func (c *Connection) recordGuardFailures() {
 	for _, awaited := range c.replies.awaited {
-		// Under the Poisson schedule the entry does not say what it has forwarded.
-		isDue := awaited.trace.isForwarded || !c.isSlotted() && now.Sub(awaited.sentAt) > c.getReplyTimeout()
-		if !awaited.isGuarded || !isDue || !awaited.session.gapAt.Before(awaited.sentAt) {
+		if !awaited.isRelayed || !awaited.session.gapAt.Before(awaited.sentAt) {
 			continue
 		}
 		if hasHeader, _ := c.checkHeaders(awaited.slot, awaited.slot); hasHeader {

@@ -21,8 +21,11 @@ type awaitedReply struct {
 	// session carried the packet.
 	session *session
 	// requestNumber is the wallet's number of the packet, or 0 for cover.
-	requestNumber                           uint64
-	isProbe, isCheck, isGuarded, isAnswered bool
+	requestNumber                uint64
+	isProbe, isCheck, isAnswered bool
+	// guardKey is set for a query to the guard, and isRelayed once the exit's reply says that it has passed it on.
+	guardKey  *onion.ReplyKey
+	isRelayed bool
 	// affectsExits is set for a payload packet, until schedule.exits has its reply.
 	affectsExits bool
 	trace        *packetTrace
@@ -78,7 +81,7 @@ func (c *Connection) recordUsableReplies() {
 }
 
 func (c *Connection) expireReplies(now time.Time) {
-	c.recordGuardFailures(now)
+	c.recordGuardFailures()
 	c.recordUsableReplies()
 	c.reportTraces(now.Add(-c.getReplyTimeout()))
 	c.replies.awaited = slices.DeleteFunc(c.replies.awaited, func(awaited awaitedReply) bool {
@@ -125,6 +128,9 @@ func (c *Connection) handleReply(tag uint8, reply []byte) {
 		c.replies.awaited[index].isAnswered, awaited.trace.isAnswered = true, true
 		c.replies.recordOutcome(false)
 		c.usage.RepliesReceived++
+		if awaited.guardKey != nil {
+			c.replies.awaited[index].isRelayed, answer = answer != nil, message.OpenGuardAnswer(awaited.guardKey, answer)
+		}
 		if answer != nil && awaited.requestNumber != 0 {
 			go c.deliverAnswer(awaited, answer)
 		}

@@ -75,9 +75,8 @@ type payloadPacket struct {
 	isPreparing   bool
 	requestNumber uint64
 	request       []byte
-	// isGuarded is set if request may leave only in guardEnvelope.
-	isGuarded     bool
-	guardEnvelope *envelope
+	// isGuarded is set if request may leave only in a guard layer.
+	isGuarded bool
 	// frame is that of the last path.
 	frame      []byte
 	preparedAt time.Time
@@ -150,11 +149,11 @@ func (c *Connection) beginPreparation(now time.Time) *payloadPacket {
 // wallet treats the request like one that the network lost.
 func (c *Connection) prepareRequest(packet *payloadPacket) {
 	c.wallet.BuildRequest(packet.sendAt, func(number uint64, request []byte) {
-		guardEnvelope := c.buildGuardEnvelope(packet, number)
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		packet.requestNumber, packet.request = number, request
-		packet.isGuarded, packet.guardEnvelope = number == c.schedule.guard.queryNumber, guardEnvelope
+		if isGuarded := number == c.schedule.guard.queryNumber; !isGuarded || !c.omitsQuery(packet) {
+			packet.requestNumber, packet.request, packet.isGuarded = number, request, isGuarded
+		}
 		if packet != c.schedule.next {
 			c.usage.LateRequests++
 		}
@@ -195,15 +194,11 @@ func (c *Connection) advanceSchedule(now time.Time) time.Time {
 
 func (c *Connection) sendPayload(now time.Time, packet *payloadPacket) {
 	c.refreshEnvelope(packet)
-	built := c.selectEnvelope(packet)
+	built := packet.envelope
 	if built == nil {
 		return
 	}
-	cover, deadline := message.EncodeBody(message.BodyCover, nil), now.Add(c.genesis.Parameters.BlockInterval/2)
-	body := message.EncodeBody(message.BodyRequest, packet.request)
-	if packet.request == nil {
-		body = cover
-	}
+	deadline := now.Add(c.genesis.Parameters.BlockInterval / 2)
 	trace := new(packetTrace)
 	if c.isSlotted() {
 		trace = c.startTrace(packet)
@@ -214,10 +209,15 @@ func (c *Connection) sendPayload(now time.Time, packet *payloadPacket) {
 		deadline = gridtimer.Latest(boundary.Add(c.getParameters().MeanHopDelay), now)
 	}
 	for _, path := range built.paths {
-		sent := outgoingOnion{path: path, kind: message.UplinkPayload, body: cover, isProbe: path == built.probe}
-		if !sent.isProbe {
-			sent.body, sent.requestNumber, sent.trace, sent.isCheck = body, packet.requestNumber, trace, packet.isCheck
-			sent.isGuarded = packet.isGuarded
+		sent := outgoingOnion{path: path.Envelope, kind: message.UplinkPayload, isProbe: path == built.probe}
+		if sent.isProbe {
+			sent.body = path.encodeBody(nil, false)
+		} else {
+			sent.body = path.encodeBody(packet.request, packet.isGuarded)
+			sent.requestNumber, sent.trace, sent.isCheck = packet.requestNumber, trace, packet.isCheck
+			if packet.isGuarded && path.guardLayer != nil {
+				sent.guardKey = new(path.guardLayer.GetReplyKey())
+			}
 			trace.mixes.Set(chain.ValidatorID(path.Route.Middle.Node))
 			trace.mixes.Set(chain.ValidatorID(path.Route.Exit.Node))
 		}
@@ -243,9 +243,10 @@ type outgoingOnion struct {
 	kind message.UplinkKind
 	body []byte
 	// requestNumber is the wallet's number of the packet, or 0 for cover.
-	requestNumber               uint64
-	isProbe, isCheck, isGuarded bool
-	trace                       *packetTrace // nil for a probe, loop or drop
+	requestNumber    uint64
+	isProbe, isCheck bool
+	guardKey         *onion.ReplyKey // nil unless body is a query for the guard
+	trace            *packetTrace    // nil for a probe, loop or drop
 }
 
 // sendOnion sends one onion on the current session, awaits its reply, and returns its frame.
@@ -257,7 +258,7 @@ func (c *Connection) sendOnion(now time.Time, sent outgoingOnion, deadline time.
 		c.replies.awaited = append(c.replies.awaited, awaitedReply{
 			tag: uplink.Tag, keys: sent.path.GetReplyKeys(), session: c.entries.current, sentAt: now, slot: uint64(drawn.Slot),
 			requestNumber: sent.requestNumber, isProbe: sent.isProbe, trace: cmp.Or(sent.trace, new(packetTrace)),
-			isCheck: sent.isCheck, isGuarded: sent.isGuarded, affectsExits: sent.kind == message.UplinkPayload,
+			isCheck: sent.isCheck, guardKey: sent.guardKey, affectsExits: sent.kind == message.UplinkPayload,
 		})
 	}
 	frame = uplink.Encode()

@@ -18,8 +18,6 @@ const (
 	CarriedShare    = 0.9
 	// ExitFailureShare is the probability that an exit is down at a balance check.
 	ExitFailureShare = 0.05
-	// An open sale checks in the SlotsPerSale slots up to its payment. At most MaxSaleCount sales are modelled.
-	SlotsPerSale, MaxSaleCount = 3, 1000
 
 	paymentCount = WeekCount * PaymentsPerWeek
 	slotCount    = WeekCount * 7 * 24 * 360
@@ -56,7 +54,6 @@ type Report struct {
 	Payments []PaymentResult `json:"payments"`
 	Queries  []QueryResult   `json:"queries"`
 	Routes   []RouteResult   `json:"routes"`
-	Sales    []SaleResult    `json:"sales"`
 }
 
 // PaymentResult is for an adversary that also reads the ledger.
@@ -77,20 +74,11 @@ type PaymentResult struct {
 type QueryResult struct {
 	Phones        string `json:"phones"`
 	ChecksPerWeek int    `json:"checks_per_week"`
-	// MixCount exits, or middles, are the adversary's.
+	// MixCount exits are the adversary's.
 	MixCount int `json:"mix_count"`
 	// FreshExits and Guard are the shares of accounts whose phone those exits name, if each query draws its exit and in the product.
 	FreshExits float64 `json:"fresh_exits"`
 	Guard      float64 `json:"guard"`
-	// GuardFound is the share of an entry's phones whose guard it names with those middles.
-	GuardFound float64 `json:"guard_found"`
-}
-
-// SaleResult is for a seller who is always online, never pays, and checks while a sale is open.
-type SaleResult struct {
-	MiddleCount int `json:"middle_count"`
-	// IdentifiedAfter is the number of sales after which the entry's first guess is right for half of the sellers, or 0.
-	IdentifiedAfter int `json:"identified_after"`
 }
 
 // Run computes all results. scale.LayerSize is at least 1.
@@ -111,9 +99,6 @@ func Run(scale Scale) *Report {
 				}
 			}
 		}
-	}
-	for _, mixCount := range mixCounts {
-		report.Sales = append(report.Sales, newAttack(scale, phoneKind{share: 1, isEntry: true}).attackSales(mixCount))
 	}
 	return report
 }

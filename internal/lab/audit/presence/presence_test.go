@@ -1,13 +1,10 @@
 package presence
 
 import (
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
-
-	"github.com/bilvana/mixledger/internal/lab/knownissue"
 )
 
 func TestTopOneMatchesSampledRankings(t *testing.T) {
@@ -69,34 +66,27 @@ func TestNormalTopOneMatchesClosedForms(t *testing.T) {
 	}
 }
 
-// journal/query-routes.md rejects each design for a row that it makes worse.
-func TestEachOtherRouteExposesMoreToExits(t *testing.T) {
-	report, isWorse := Run(Scale{Phones: 60_000, LayerSize: 80, Seed: 1}), map[RouteDesign]bool{}
+// An entry with middles or exits sees checks in each cheaper design. Counting the relayed cover gives exits little more.
+func TestRelayedCoverHidesChecksAtLittleCost(t *testing.T) {
 	var product RouteResult
-	for _, result := range report.Routes {
-		if result.Design == GuardExit {
+	for _, result := range Run(Scale{Phones: 60_000, LayerSize: 80, Seed: 1}).Routes {
+		switch isExposed := result.Phones == "online 3%" && result.ChecksPerWeek == 7; result.Design {
+		case RelayedCover:
 			product = result
-		} else {
-			isWorse[result.Design] = isWorse[result.Design] || result.Named > product.Named+0.005 || result.SeenByExits > product.SeenByExits+0.005
+		case DirectGuard:
+			if product.Named < result.Named || product.Named > result.Named+0.01 || isExposed && result.SeenByMiddles < 0.9 {
+				t.Errorf("%+v beside the product's %+v", result, product)
+			}
+		case RelayedQueries, FreshExits:
+			if isExposed && result.SeenByExits < 0.9 {
+				t.Errorf("%+v: expected the exits to see the checks", result)
+			}
+		case FixedMiddle, FixedExit:
+			if result.Named < product.Named-1e-3 {
+				t.Errorf("%+v names fewer phones than the product's %+v", result, product)
+			}
 		}
 	}
-	for _, design := range []RouteDesign{FreshExits, FixedMiddle, FixedExit, RelayedQueries, RelayedCover} {
-		if !isWorse[design] {
-			t.Errorf("%q is no worse than the product in any row", design)
-		}
-	}
-}
-
-// A wallet's queries go to its guard and its other packets to fresh exits, which a middle can tell apart.
-func TestKnownIssueEntryWithMiddlesSeesBalanceChecks(t *testing.T) {
-	report := Run(Scale{Phones: 60_000, LayerSize: 80, Seed: 1})
-	var violation error
-	for _, result := range report.Sales {
-		if result.IdentifiedAfter > 0 {
-			violation = fmt.Errorf("an entry with %d middles identifies a seller after %d sales", result.MiddleCount, result.IdentifiedAfter)
-		}
-	}
-	knownissue.ExpectFailure(t, violation)
 }
 
 func TestSmallestNetworkGivesShares(t *testing.T) {
@@ -106,7 +96,7 @@ func TestSmallestNetworkGivesShares(t *testing.T) {
 		shares = append(shares, r.Direct, r.Carried, r.HiddenSender, r.HiddenSenderOnce)
 	}
 	for _, r := range report.Queries {
-		shares = append(shares, r.FreshExits, r.Guard, r.GuardFound)
+		shares = append(shares, r.FreshExits, r.Guard)
 	}
 	for _, r := range report.Routes {
 		shares = append(shares, r.Named, r.SeenByExits)

@@ -44,10 +44,7 @@ func (a attack) attackQueries(mixCount, checksPerWeek int, samples []guardSample
 	for seenCount, probability := range computeBinomial(checkCount, 1-math.Pow(1-mixShare, packetsPerCheck)) {
 		result.FreshExits += probability * a.intersectEvents(seenCount)
 	}
-	for _, sample := range samples {
-		result.Guard += a.intersectEvents(sample.seenCount) / float64(len(samples))
-	}
-	result.GuardFound = a.attackGuard(checkCount*packetsPerCheck, mixShare)
+	result.Guard = a.nameWithGuardCounts(samples, mixShare)
 	return result
 }
 
@@ -66,20 +63,4 @@ func (a attack) findFrequentGuard(rival distribution, queryCount int, seenShare 
 		target = target.addWeighted(rival, seenCount, probability)
 	}
 	return computeTopOne(target, rival, a.LayerSize-1)
-}
-
-// attackSales is for an entry with middleCount middles that knows its phones' guards and reads the ledger. It ranks its
-// phones by the payments to an account that followed one of their packets for the guard.
-func (a attack) attackSales(middleCount int) SaleResult {
-	middleShare := a.getMixShare(middleCount)
-	targetShare := 1 - math.Pow(1-middleShare, SlotsPerSale)
-	rivalShare := 1 - math.Pow(1-middleShare/float64(a.LayerSize), SlotsPerSale)
-	result := SaleResult{MiddleCount: middleCount}
-	for saleCount := 1; saleCount <= MaxSaleCount && result.IdentifiedAfter == 0; saleCount++ {
-		target, rival := computeBinomial(saleCount, min(targetShare, maxProbability)), computeBinomial(saleCount, min(rivalShare, maxProbability))
-		if computeTopOne(target, rival, a.rivalCount) >= 0.5 {
-			result.IdentifiedAfter = saleCount
-		}
-	}
-	return result
 }

@@ -2,14 +2,14 @@ package presence
 
 import "math"
 
-// RouteDesign is a rule for the routes of a wallet's own queries. Only GuardExit is built: see journal/query-routes.md.
+// RouteDesign is a rule for the routes of a wallet's own queries. The product has RelayedCover: see journal/query-routes.md.
 type RouteDesign string
 
 // The kinds of RouteDesign.
 const (
-	GuardExit  RouteDesign = "queries go to the guard"
-	FreshExits RouteDesign = "queries go to a fresh exit"
-	// FixedMiddle is GuardExit with one middle for all packets of a phone.
+	DirectGuard RouteDesign = "queries go straight to the guard"
+	FreshExits  RouteDesign = "queries go to a fresh exit"
+	// FixedMiddle is DirectGuard with one middle for all packets of a phone.
 	FixedMiddle RouteDesign = "a fixed middle"
 	// FixedExit has the guard pass each payment on to a fresh exit.
 	FixedExit RouteDesign = "all packets go to the guard"
@@ -38,12 +38,13 @@ func (a attack) compareRoutes(product QueryResult, samples []guardSample) (resul
 		results = append(results, RouteResult{design, a.name, product.ChecksPerWeek, named, seenByMiddles, seenByExits})
 	}
 	// An entry whose exits include the guard sees the checks in every design.
-	add(GuardExit, product.Guard, product.GuardFound, mixShare)
+	add(RelayedCover, product.Guard, 0, mixShare)
+	direct := a.nameWithGuardCounts(samples, 0)
+	add(DirectGuard, direct, a.attackGuard(queryCount, mixShare), mixShare)
 	add(FreshExits, product.FreshExits, 0, 1-math.Pow(1-mixShare, float64(queryCount)))
 	add(FixedMiddle, a.nameWithFixedMiddle(samples), mixShare*a.attackGuard(queryCount, a.getMixShare(a.LayerSize)), mixShare)
 	add(FixedExit, a.nameWithGuardCounts(samples, 1), 0, mixShare)
-	add(RelayedQueries, product.Guard, 0, mixShare+(1-mixShare)*a.attackRelayedGuard(queryCount, mixShare))
-	add(RelayedCover, a.nameWithGuardCounts(samples, mixShare), 0, mixShare)
+	add(RelayedQueries, direct, 0, mixShare+(1-mixShare)*a.attackRelayedGuard(queryCount, mixShare))
 	return results
 }
 
@@ -59,9 +60,12 @@ func (a attack) attackRelayedGuard(queryCount int, exitShare float64) float64 {
 // It finds a phone's guard as the one whose count follows the phone's online times, and then has fewer candidates for
 // each account whose guard it runs.
 func (a attack) nameWithGuardCounts(samples []guardSample, seenShare float64) (named float64) {
-	// A slot's count has Poisson noise from the guard's other phones. The phone adds seenShare while it is online.
-	noise := math.Sqrt(float64(a.Phones) / float64(a.LayerSize) * a.share * seenShare)
-	found := computeNormalTopOne(seenShare*math.Sqrt(slotCount*a.share*(1-a.share))/noise, a.LayerSize-1)
+	var found float64
+	if seenShare > 0 {
+		// A slot's count has Poisson noise from the guard's other phones. The phone adds seenShare while it is online.
+		noise := math.Sqrt(float64(a.Phones) / float64(a.LayerSize) * a.share * seenShare)
+		found = computeNormalTopOne(seenShare*math.Sqrt(slotCount*a.share*(1-a.share))/noise, a.LayerSize-1)
+	}
 	for _, sample := range samples {
 		share := a.intersectEvents(sample.seenCount)
 		if sample.runsGuard {

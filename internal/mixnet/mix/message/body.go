@@ -31,9 +31,10 @@ const (
 	BodyRequest                 // a request follows; answered with the slot's block
 	BodyLoop                    // answered as soon as its delay ends, with no answer
 	BodyDrop                    // not answered
+	BodyGuard                   // a guard and its layer follow; answered with the slot's block, with what that guard has sent
 )
 
-// EncodeBody returns a body padded with zeros. request is empty unless kind is BodyRequest.
+// EncodeBody returns a body padded with zeros. request is empty unless kind is BodyRequest or BodyGuard.
 func EncodeBody(kind BodyKind, request []byte) []byte {
 	return slices.Concat([]byte{byte(kind)}, request, make([]byte, MaxRequestSize-len(request)))
 }

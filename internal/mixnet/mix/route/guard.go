@@ -15,14 +15,18 @@ const MaxGuardFailures = 3
 // GuardSelector selects the exit of a wallet's own queries, which name its account (journal/guard-exit.md).
 //
 // The guard is the first usable exit in an order that follows from Key, so every device of the account has the same one.
-// An entry that withholds replies must not move a query along that order. So a suspected guard is skipped only after a
-// reply to cover, and the caller sends as much cover as queries meanwhile, as for a pinned exit of ExitSelector.
+// An entry must not move a query along that order. So a query fails only if its exit's reply says that it was relayed.
+// For an answer in two parts that is not enough, since the entry can withhold one of them. A suspected guard is then
+// skipped only after replies to cover, and the caller sends as much cover as queries, as for a pinned exit of ExitSelector.
 // Queries have increasing numbers.
 type GuardSelector struct {
 	// Key is a secret of the account.
 	Key [32]byte
 
 	skipped []chain.Key
+	// order holds the exits of orderRoster, by rank.
+	order       []chain.ValidatorID
+	orderRoster *chain.Roster
 	// lastGuard is the link key of the latest result of SelectGuard.
 	lastGuard chain.Key
 	// failureCount queries have failed since the last progress or skip. Those up to lastNumber no longer count.
@@ -37,7 +41,7 @@ type GuardSelector struct {
 // SelectGuard returns the guard for the query with number. It prefers a live exit that is not skipped, and starts the
 // order again if there is none.
 func (s *GuardSelector) SelectGuard(view *chain.View, number uint64) chain.ValidatorID {
-	if s.coverReplyCount >= s.countReplies() {
+	if s.IsSuspected() && s.coverReplyCount >= s.countCoverReplies() {
 		s.Skip(s.lastGuard)
 		s.resetFailures(number - 1)
 	}
@@ -50,24 +54,33 @@ func (s *GuardSelector) SelectGuard(view *chain.View, number uint64) chain.Valid
 }
 
 func (s *GuardSelector) findGuard(view *chain.View) chain.ValidatorID {
-	exits, mixes := view.Roster.Layer(chain.LayerExit), view.ListMixes()
-	if slices.ContainsFunc(exits, mixes.Has) {
-		exits = slices.DeleteFunc(slices.Clone(exits), func(id chain.ValidatorID) bool { return !mixes.Has(id) })
-	}
-	var guard chain.ValidatorID
-	var lowestRank []byte
-	for _, id := range exits {
-		linkKey := view.Roster.Members[id].LinkKey
-		rank := s.computeRank(linkKey)
-		if !slices.Contains(s.skipped, linkKey) && (lowestRank == nil || bytes.Compare(rank, lowestRank) < 0) {
-			guard, lowestRank = id, rank
+	order, mixes := s.listOrder(view.Roster), view.ListMixes()
+	hasMix := slices.ContainsFunc(order, mixes.Has)
+	for _, id := range order {
+		if (mixes.Has(id) || !hasMix) && !slices.Contains(s.skipped, view.Roster.Members[id].LinkKey) {
+			return id
 		}
 	}
-	if lowestRank == nil && len(s.skipped) > 0 {
-		s.skipped = nil
-		return s.findGuard(view)
+	s.skipped = nil
+	return s.findGuard(view)
+}
+
+// GetFirstGuard returns the guard while all exits are live and none is skipped.
+func (s *GuardSelector) GetFirstGuard(roster *chain.Roster) chain.ValidatorID {
+	order, regular := s.listOrder(roster), roster.ListRegularMixes(chain.LayerExit)
+	return order[slices.IndexFunc(order, func(id chain.ValidatorID) bool { return slices.Contains(regular, id) })]
+}
+
+func (s *GuardSelector) listOrder(roster *chain.Roster) []chain.ValidatorID {
+	if roster != s.orderRoster {
+		s.order, s.orderRoster = slices.Clone(roster.Layer(chain.LayerExit)), roster
+		ranks := make(map[chain.ValidatorID][]byte, len(s.order))
+		for _, id := range s.order {
+			ranks[id] = s.computeRank(roster.Members[id].LinkKey)
+		}
+		slices.SortFunc(s.order, func(a, b chain.ValidatorID) int { return bytes.Compare(ranks[a], ranks[b]) })
 	}
-	return guard
+	return s.order
 }
 
 func (s *GuardSelector) computeRank(linkKey chain.Key) []byte {
@@ -78,15 +91,15 @@ func (s *GuardSelector) computeRank(linkKey chain.Key) []byte {
 
 // IsSuspected reports whether the guard will be skipped after enough replies to cover.
 func (s *GuardSelector) IsSuspected() bool {
-	return s.failureCount >= MaxGuardFailures+min(s.countReplies()-1, 1)
+	return s.failureCount >= MaxGuardFailures+min(s.countCoverReplies(), 1)
 }
 
-// countReplies returns the number of replies to cover after which a suspected guard is skipped.
-func (s *GuardSelector) countReplies() int {
+// countCoverReplies returns the number of replies to cover after which a suspected guard is skipped.
+func (s *GuardSelector) countCoverReplies() int {
 	if s.hasPart && !s.hasInvalidAnswer {
 		return 4
 	}
-	return 1
+	return 0
 }
 
 // RecordPart notes an unverified part of an answer that has two. Such an answer needs two replies, so the guard gets more time:

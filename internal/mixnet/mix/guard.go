@@ -1,0 +1,169 @@
+package mix
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
+	"github.com/bilvana/mixledger/internal/mixnet/onion"
+)
+
+// guardRoundPercents of the hand-off offset after it has closed its own relay, a guard answers the layers that have
+// arrived. The work of Config.Answer is bounded only per call, so no sender can add a round.
+var guardRoundPercents = [...]time.Duration{10, 25, 45}
+
+const (
+	// A round's answers leave guardWorkPercent of the hand-off offset after its start, so that their time does not show
+	// whether it had a query.
+	guardWorkPercent = 3
+	// queryShareWeight is the weight of one round in the moving average of the share of items that are queries.
+	queryShareWeight = 1.0 / 16
+	// guardQuotaFactor times its quota allows an exit at its capacity for padding, and for faulty middles' layers.
+	guardQuotaFactor = 5
+)
+
+// guardItem is an item of a message.GuardRequests at its guard.
+type guardItem struct {
+	circuitID uint32
+	// request is nil for padding, cover and a layer that was dropped.
+	request []byte
+	key     onion.ReplyKey
+	// answer is set once the request is answered, and is masked.
+	answer []byte
+}
+
+// guardState holds the items for one slot.
+type guardState struct {
+	pending map[chain.ValidatorID][]*guardItem
+	// layerCounts counts the layers that each exit has sent.
+	layerCounts chain.ValidatorTable[uint32]
+	roundCount  int
+}
+
+// guard answers the queries that other exits relay to this one.
+type guard struct {
+	*core
+	exit *exit
+	// isAnswering is set while a goroutine runs answerRound. The fields below it belong to that goroutine.
+	isAnswering atomic.Bool
+	dealer      *route.Source
+	queryShare  float64
+}
+
+func (g *guard) handleRequests(now time.Time, from chain.ValidatorID, requests message.GuardRequests) dropReason {
+	if g.layer != chain.LayerExit || g.getLayer(from) != chain.LayerExit {
+		return dropRoute
+	}
+	if slot := uint64(requests.Slot); slot != g.currentSlot && slot != g.currentSlot+1 {
+		return dropSlotOutsideWindow
+	}
+	state := &g.getSlotState(uint64(requests.Slot)).guard
+	count := state.layerCounts.Get(from)
+	if *count += uint32(len(requests.Items)); *count > guardQuotaFactor*g.limits.byPeer[from] {
+		return dropPeerQuota
+	}
+	var layers []*onion.Layer
+	var items []*guardItem
+	for index := range requests.Items {
+		received := &requests.Items[index]
+		item := &guardItem{circuitID: onion.GetCircuitID(received.Layer[:])}
+		if state.pending[from] = append(state.pending[from], item); *received != (message.GuardItem{}) {
+			layer := &onion.Layer{Label: message.GetGuardLabel(requests.Slot-uint32(received.Age), g.getParameters()), Packet: received.Layer[:]}
+			layers, items = append(layers, layer), append(items, item)
+		}
+	}
+	g.unwrapLayers(layers, func(index int, mixKey chain.Key) dropReason {
+		layer, item := layers[index], items[index]
+		if !slices.ContainsFunc(layer.Content, func(value byte) bool { return value != 0 }) {
+			return ""
+		}
+		// A second answer under one key would show the exit that the layer is a query, and the difference of the two.
+		if reason := g.admitOnce(now, mixKey, layer.Label, layer.GetReplayTag()); reason != "" {
+			return reason
+		}
+		item.request, item.key = make([]byte, message.MaxRequestSize), layer.ReplyKey
+		copy(item.request, layer.Content)
+		if g.exit.countHeldRequests() < maxHeldRequests {
+			g.exit.holdRequest(now, item.request) // The node fetches the old blocks that a repeat of it will need.
+		}
+		return ""
+	})
+	return ""
+}
+
+// advanceRounds starts a round if one is due, and returns the time of the next.
+func (g *guard) advanceRounds(now time.Time) time.Time {
+	slot, offset := g.getSlotState(g.currentSlot), g.getParameters().HandoffOffset
+	state := &slot.guard
+	for ; !slot.relay.closedAt.IsZero() && state.roundCount < len(guardRoundPercents); state.roundCount++ {
+		if startAt := slot.relay.closedAt.Add(offset * guardRoundPercents[state.roundCount] / 100); now.Before(startAt) {
+			return startAt
+		}
+		if len(state.pending) > 0 && g.isAnswering.CompareAndSwap(false, true) {
+			// Pages can take long to read, and the last payments of the slot are still arriving.
+			go g.answerRound(g.state.Self, uint32(g.currentSlot), state.pending, now.Add(offset*guardWorkPercent/100))
+			state.pending = make(map[chain.ValidatorID][]*guardItem)
+		}
+	}
+	return time.Time{}
+}
+
+func (g *guard) answerRound(self chain.ValidatorID, slot uint32, pending map[chain.ValidatorID][]*guardItem, departure time.Time) {
+	defer g.isAnswering.Store(false)
+	var queries []*guardItem
+	var requests [][]byte
+	itemCount := 0
+	for _, items := range pending {
+		itemCount += len(items)
+		for _, item := range items {
+			if item.request != nil {
+				queries, requests = append(queries, item), append(requests, item.request)
+			}
+		}
+	}
+	if len(requests) > 0 {
+		for index, answer := range g.config.Answer(requests) {
+			queries[index].answer = message.MaskGuardAnswer(&queries[index].key, answer)
+		}
+	}
+	time.Sleep(time.Until(departure))
+	for to, items := range pending {
+		for chunk := range slices.Chunk(items, message.MaxGuardItems) {
+			g.sendToExit(self, to, g.dealAnswers(slot, chunk))
+		}
+	}
+	g.queryShare += queryShareWeight * (float64(len(queries))/float64(itemCount) - g.queryShare)
+}
+
+// dealAnswers gives each query among items its own answer, adds random ones up to a number that follows from earlier
+// rounds, and deals the other items evenly among all. The exit thus learns only that no two queries share an answer.
+func (g *guard) dealAnswers(slot uint32, items []*guardItem) message.GuardAnswers {
+	var queries, others []int
+	for _, index := range g.dealer.Perm(len(items)) {
+		if items[index].answer != nil {
+			queries = append(queries, index)
+		} else if items[index].circuitID != 0 { // The exit knows its padding, which therefore hides nothing.
+			others = append(others, index)
+		}
+	}
+	answerCount := max(min(computePaddedCount(g.queryShare*float64(len(items))), len(items)), len(queries))
+	dealt := message.GuardAnswers{Slot: slot, Assignments: make([]message.GuardAssignment, len(items)), Answers: make([][]byte, answerCount)}
+	answerIndexes := g.dealer.Perm(answerCount)
+	for position, index := range slices.Concat(queries, others) {
+		answerIndex := answerIndexes[position%answerCount]
+		dealt.Assignments[index] = message.GuardAssignment{CircuitID: items[index].circuitID, AnswerIndex: uint8(answerIndex)}
+		if position < len(queries) {
+			dealt.Answers[answerIndex] = items[index].answer
+		}
+	}
+	for index, answer := range dealt.Answers {
+		if answer == nil {
+			dealt.Answers[index] = make([]byte, message.AnswerSize)
+			_, _ = g.dealer.Read(dealt.Answers[index]) // ChaCha8 never fails.
+		}
+	}
+	return dealt
+}
