@@ -206,8 +206,10 @@ func (w *wallet) applyConfirmation(
 	}
 	item := confirmation.Proof.Item
 	isComplete = w.applySentPage(packet, proven, w.parts.getAskedPacket(packet) != 0 && (item == nil || !item.IsSuperseded))
-	// An offline wallet's open codes explain the difference once their receipt codes arrive.
-	if isContradicted && (packet != 0 || len(w.book.Transactions) == 0) {
+	// Only the history shows whose the other entries are. Open codes may explain them once their receipt codes arrive.
+	hasOtherEntry := isContradicted || proven.window == nil && !confirmation.Proof.IsPartial() && !isComplete && w.book.HasUnexplained()
+	hasLaterEntry := item != nil && item.IsSuperseded && w.book.ProvenCount == confirmation.Proof.Sent.Count
+	if hasOtherEntry && packet != 0 || (hasOtherEntry || hasLaterEntry) && len(w.book.Transactions) == 0 {
 		w.account.NeedsScan = true
 	}
 	return proven, isComplete, w.failure
@@ -310,7 +312,7 @@ func (w *wallet) applyStatement(packet uint64, header certifiedHeader, statement
 	if statement.ViewKey == w.viewKey {
 		account.ViewKeyHeight = max(account.ViewKeyHeight, statement.Height)
 	}
-	if statement.Sent.Count < w.book.ProvenCount || statement.Height < account.getAmountHeight() {
+	if statement.Sent.Count < w.book.ProvenCount || statement.Height < account.Balance.Height {
 		return
 	}
 	slot := header.proof.Header.Slot

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -166,37 +167,42 @@ func (w *wallet) applyArrivals(packet uint64, header certifiedHeader, arrivals *
 	if err := w.holdHistories(header, nil, &end, nil); err != nil || w.queries.incomingCursor != nil || end.Count <= w.account.IncomingCount {
 		return err
 	}
-	w.creditArrivals(arrivals)
+	state, networkTime := &w.queries, w.config.Network.genesis.GetSlotStart(header.proof.Header.Slot)
+	incomingFrom, isCredited := state.incomingFrom, w.creditArrivals(arrivals, networkTime)
 	w.clock.addAnchor(clockAnchor{arrivals.Height, header.proof.Header.Slot})
-	if w.startSearch(end, arrivals.Height); w.failure == nil {
-		incomingFrom := w.queries.incomingFrom
-		w.startIncomingReading(packet, end, arrivals.Height, w.config.Network.genesis.GetSlotStart(header.proof.Header.Slot))
-		w.applyReceivedPage(packet, &arrivals.Page)
-		w.queries.incomingFrom = incomingFrom // The block can be an earlier one, and the next packets must show further arrivals.
+	if w.startSearch(end, arrivals.Height); w.failure != nil {
+		return w.failure
+	}
+	w.startIncomingReading(packet, end, arrivals.Height, networkTime)
+	w.applyReceivedPage(packet, &arrivals.Page)
+	// A seller who is paid in every block gets no statement unless it asks for one.
+	if state.needsStatement = state.needsStatement || !isCredited && state.balanceFrom != 0; state.needsStatement || packet < incomingFrom {
+		state.incomingFrom = incomingFrom
+	} else {
+		state.balanceFrom = 0
 	}
 	return w.failure
 }
 
-// getAmountHeight returns the height up to which Balance.Amount includes the received entries. No earlier proof may replace it.
-func (a *accountState) getAmountHeight() uint64 { return max(a.Balance.Height, a.CreditedHeight) }
-
-// creditArrivals adds to the balance the entries that it lacks, unless it also lacks earlier ones.
-func (w *wallet) creditArrivals(arrivals *ledger.Arrivals) {
-	account, amountHeight := &w.account, w.account.getAmountHeight()
-	if amountHeight < account.IncomingHeight || arrivals.Height <= amountHeight {
-		return
+// creditArrivals advances the balance to the height of arrivals, and reports whether it is then known at that height or later.
+func (w *wallet) creditArrivals(arrivals *ledger.Arrivals, networkTime time.Time) bool {
+	balance := &w.account.Balance
+	if !balance.Known || balance.Height < w.account.IncomingHeight { // It may lack entries that precede the page.
+		return false
 	}
 	for _, entry := range arrivals.Page.Received {
 		switch {
-		case entry.Height <= amountHeight:
+		case entry.Height <= balance.Height:
 		case entry.Sender == ledger.RedemptionAccount || entry.Sender == ledger.ReversalAccount:
-			account.Balance.subtract(entry.Amount)
+			balance.subtract(entry.Amount)
 		default:
-			account.Balance.Amount += entry.Amount
+			balance.Amount += entry.Amount
 		}
 	}
-	account.CreditedHeight = arrivals.Height
-	w.stageAccount()
+	if w.stageAccount(); arrivals.Height > balance.Height {
+		balance.Height, balance.Time = arrivals.Height, networkTime
+	}
+	return balance.Known
 }
 
 // applyReceivedPage consumes a page that continues the cursor. Any other page is a repeat or a forgery, and is ignored.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -271,5 +272,26 @@ func TestFirstPartOfALargeNetworkOutlastsItsSession(t *testing.T) {
 			n.t.Error("the joined part is still stored")
 		}
 		phone.start().expectBalance(openingBalance)
+	})
+}
+
+func TestCopyWithAnOpenCodeOfALargeNetworkStopsAfterItsConfirmation(t *testing.T) {
+	runWithOlderCopy(t, largeAccountCount, func(phone *testPhone) { phone.payAndConfirm("first", newOutput(2, 100)) }, func(stale *testPhone) {
+		stale.signCode("gap", newOutput(1, 8), "")
+		stale.signCode("open", newOutput(1, 7), "")
+		stale.signCode("still open", newOutput(1, 6), "")
+		stale.payAndConfirm("other", newOutput(3, 1))
+		stale.n.WaitUntil("the copy stops", 8*slotLength, func() bool { return stale.GetHealth().IsReplaced })
+	})
+}
+
+func TestSellerOfALargeNetworkWhoIsPaidInEveryBlockGetsItsAnswers(t *testing.T) {
+	runLargeNetwork(t, func(n *largeNetwork) {
+		seller := n.connectPhone(21, lossless).checkBalance()
+		for _, request := range []func() error{seller.RequestIncoming, seller.RequestIncoming, seller.RequestBalance, seller.RequestIncoming} {
+			n.Require(errors.Join(request(), seller.RequestIncoming()))
+			n.WaitUntil("the request is answered", 8*slotLength, func() bool { return !seller.GetBalance().QueryPending })
+			seller.expectBalance(openingBalance + seller.ListIncoming()[0].Index + 1)
+		}
 	})
 }

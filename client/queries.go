@@ -37,6 +37,8 @@ type queryState struct {
 	incomingTime   time.Time
 	// isRequestedByCode is set from RequestIncomingByCode until the reading ends.
 	isRequestedByCode bool
+	// needsStatement is set if arrivals cannot answer balanceFrom.
+	needsStatement bool
 	// arrivalsHeight dates the ledger.QueryArrivals for incomingFrom.
 	arrivalsHeight uint64
 	scan           *historyScan
@@ -133,6 +135,7 @@ func (w *wallet) requestQuery(includeIncoming bool) error {
 	w.queries.lastCall, w.queries.leavesAt = w.readCallTime(), 0
 	// A pending request is not restarted, or frequent calls would keep it from completing.
 	w.queries.balanceFrom = cmp.Or(w.queries.balanceFrom, w.packets.last+1)
+	w.queries.needsStatement = w.queries.needsStatement || !includeIncoming
 	if includeIncoming || !w.config.Offline && slices.ContainsFunc(w.carrier.codes, w.isUnreadSale) { // A balance alone can hide a fork that undid the sale.
 		if header, _ := w.link.GetLatestHeader(); w.queries.incomingFrom == 0 {
 			w.queries.incomingFrom, w.queries.arrivalsHeight = w.packets.last+1, header.Height-header.Height%arrivalsHeightStep
@@ -166,7 +169,7 @@ func (w *wallet) newBalanceQuery() *ledger.Query {
 // an exit reads blocks only for a new entry, and can prove that in one answer.
 func (w *wallet) newIncomingQuery() *ledger.Query {
 	known := ledger.Checkpoint{Count: w.account.IncomingCount, Accumulator: w.account.IncomingAccumulator, Height: w.queries.arrivalsHeight}
-	if known.Count > 0 && known.Accumulator == (chain.Hash{}) {
+	if w.queries.needsStatement || known.Count > 0 && known.Accumulator == (chain.Hash{}) {
 		return w.newQuery(ledger.QueryReceived, ledger.Checkpoint{})
 	}
 	return w.newQuery(ledger.QueryArrivals, known)
@@ -280,7 +283,7 @@ func (w *wallet) advanceQueries(packet uint64, statement *ledger.Statement, netw
 		statement.Height >= w.account.IncomingHeight
 	endsBalanceRequest := state.balanceFrom != 0 && packet >= state.balanceFrom
 	if endsBalanceRequest {
-		state.balanceFrom = 0
+		state.balanceFrom, state.needsStatement = 0, false
 	}
 	if startsReading || endsBalanceRequest && state.incomingFrom == 0 && w.fork.Read.Count > 0 && !w.config.Offline {
 		w.startSearch(statement.Received, statement.Height)

@@ -69,8 +69,6 @@ type accountState struct {
 	Balance Balance `json:"balance"`
 	// BalanceSentCount is the length of the sent history in the statement that Balance comes from.
 	BalanceSentCount uint64 `json:"balance_sent_count,omitempty"`
-	// CreditedHeight is that of the latest arrivals that Balance.Amount includes, or 0.
-	CreditedHeight uint64 `json:"credited_height,omitempty"`
 	// ViewKey is the account key followed by its verified view key, or empty.
 	ViewKey []byte `json:"view_key,omitempty"`
 	// ViewKeyHeight is that of the latest statement that had ViewKey, or 0.

@@ -175,7 +175,8 @@ type Payment struct {
 	AmendedKey string `json:"amended_key,omitempty"`
 }
 
-// Balance is the account's state as last proven against a certified header, less the payments proven since.
+// Balance is the account's state as last proven against a certified header, less the payments proven since. The proof of an
+// incoming payment alone adds its amount and advances Height.
 type Balance struct {
 	// Known is false until the first proof.
 	Known bool `json:"known"`

@@ -138,12 +138,9 @@ func (r stateReader) buildItemConfirmation(logs []*sentLog, submission *ledger.R
 	for logIndex, log := range slices.Backward(logs) {
 		height, isProvable := r.findProofHeight(log)
 		start, first, end := log.findEntries(submission.Account)
-		for index := end - 1; isProvable && index >= first; index-- {
-			if !slices.Contains(submission.Sequences, log.entries.getElement(index).sequence) {
-				continue
-			}
-			builder := itemConfirmationBuilder{logs[:logIndex+1], submission, height, start.Count + uint64(end-first), head.Count, closed, scratch}
-			if confirmation := builder.buildBest(index, end); confirmation != nil {
+		builder := itemConfirmationBuilder{logs[:logIndex+1], submission, height, start.Count + uint64(end-first), head.Count, closed, scratch}
+		if isProvable && first < end {
+			if confirmation := builder.buildBest(first, end); confirmation != nil {
 				return confirmation
 			}
 		}
@@ -162,18 +159,19 @@ type itemConfirmationBuilder struct {
 	scratch             []byte
 }
 
-// buildBest returns a confirmation of the log's entry at index, or nil. The account's entries end at end. It prefers one that has
-// the accumulator, with which a carrier verifies every entry, unless that leaves out more of the submitted transactions.
-func (b *itemConfirmationBuilder) buildBest(index, end int) *ledger.Confirmation {
-	whole := b.build(end-1, end, true)
-	if whole != nil && whole.Omitted == 0 {
-		return whole
+// buildBest returns a confirmation from the account's entries of the log, which are those from first to end, or nil. It prefers one
+// that has the accumulator and all later entries, unless that leaves out more of the submitted transactions.
+func (b *itemConfirmationBuilder) buildBest(first, end int) *ledger.Confirmation {
+	log, whole := b.logs[len(b.logs)-1], b.build(end-1, end, true)
+	for index := end - 1; index >= first && (whole == nil || whole.Omitted != 0); index-- {
+		if !slices.Contains(b.submission.Sequences, log.entries.getElement(index).sequence) {
+			continue
+		}
+		if partial := b.build(index, end, false); partial != nil && (whole == nil || bits.OnesCount8(partial.Omitted) < bits.OnesCount8(whole.Omitted)) {
+			return partial
+		}
 	}
-	partial := b.build(index, end, false)
-	if whole != nil && (partial == nil || bits.OnesCount8(whole.Omitted) <= bits.OnesCount8(partial.Omitted)) {
-		return whole
-	}
-	return partial
+	return whole
 }
 
 // build returns the confirmation with the item of the log's entry at index, or nil if there is none or it does not fit.

@@ -187,8 +187,19 @@ func TestItemSealsTheBalanceForTheViewKey(t *testing.T) {
 	if f.commitCrowded(0, unchanged); slices.Equal(f.fetchItem(unchanged).Proof.Item.SealedBalance, item.SealedBalance) {
 		t.Error("equal balances have equal ciphertexts")
 	}
-	if !f.fetchItem(transaction).Proof.Item.IsSuperseded {
-		t.Error("the older block's proof is not marked as superseded")
+}
+
+func TestResendShowsLaterEntriesOrSaysThatItOmitsThem(t *testing.T) {
+	f := newLargeFixture(t, 2000)
+	resent := f.signNextSingle(0, payOne(5))
+	f.commitCrowded(0, resent)
+	f.commitCrowded(0, f.signNextSingle(0, payOne(1)))
+	if proof := f.fetchItem(resent).Proof; proof.Sent.Count != 2 || proof.Item.IsSuperseded {
+		t.Errorf("proof is %+v, expected both entries", proof)
+	}
+	f.commitCrowded(1000, f.signNextSingle(0, payOne(1)), f.signNextSingle(0, payOne(1)))
+	if proof := f.fetchItem(resent).Proof; proof.Sent.Count != 2 || !proof.Item.IsSuperseded {
+		t.Errorf("proof is %+v, expected a superseded one of 2 entries", proof)
 	}
 }
 

@@ -99,6 +99,9 @@ func (b *Book) countUnexplained() int {
 	return int(b.ProvenCount) - int(b.Base.Count) - len(b.Settled)
 }
 
+// HasUnexplained reports whether a proven entry is not yet known to be the Book's own or another wallet's.
+func (b *Book) HasUnexplained() bool { return b.countUnexplained() > 0 }
+
 // IsTakingOver reports whether the wallet is restored, and none of its transactions is known to have executed.
 func (b *Book) IsTakingOver() bool {
 	return !b.IsReplaced && (b.TakeoverSequence > 0 || !b.Synchronized && !b.config.IsKeyGenerated)
@@ -162,9 +165,10 @@ func (b *Book) FindTakeover() *Order {
 	return nil
 }
 
-// finishTakeover ends the result of AddTakeover once it has no purpose, unless it is signed.
+// finishTakeover ends the result of AddTakeover once it has no purpose, unless it is signed. Any own entry has closed the old
+// numbers, also while earlier entries are unexplained.
 func (b *Book) finishTakeover() {
-	if order := b.FindTakeover(); order != nil && !b.IsTakingOver() {
+	if order := b.FindTakeover(); order != nil && (!b.IsTakingOver() || len(b.Settled) > 0) {
 		b.changeRows(order, StatusQueued, StatusCancelled)
 	}
 }
