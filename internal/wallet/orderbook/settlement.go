@@ -230,6 +230,10 @@ func (b *Book) advanceBase(proof *Proof, result *Result) {
 		result.IsComplete = unexplainedCount > len(b.Transactions)+maxScanDistance
 		return
 	}
+	// Without a window, the result would depend on whether the next packet's transactions were signed before this reply.
+	if hasUnread && proof.Window == nil && proof.Packet != 0 {
+		return
+	}
 	var void []*Transaction
 	for _, transaction := range b.Transactions {
 		mayBeClosed := transaction.mayBeClosed(proof.Window)
