@@ -173,15 +173,26 @@ func (w *wallet) applyArrivals(packet uint64, header certifiedHeader, arrivals *
 	if w.startSearch(end, arrivals.Height); w.failure != nil {
 		return w.failure
 	}
+	state.isBehind = arrivals.IsSuperseded
 	w.startIncomingReading(packet, end, arrivals.Height, networkTime)
 	w.applyReceivedPage(packet, &arrivals.Page)
 	// A seller who is paid in every block gets no statement unless it asks for one.
-	if state.needsStatement = state.needsStatement || !isCredited && state.balanceFrom != 0; state.needsStatement || packet < incomingFrom {
+	if state.needsStatement = state.needsStatement || !isCredited && state.balanceFrom != 0; state.needsStatement || state.isBehind || packet < incomingFrom {
 		state.incomingFrom = incomingFrom
 	} else {
 		state.balanceFrom = 0
 	}
 	return w.failure
+}
+
+// noteBacklog takes the statement in an answer to an own query, verified or not, and whole or not.
+func (w *wallet) noteBacklog(sent *sentRequest, data []byte) {
+	if sent.query == nil || sent.query.Kind != ledger.QueryArrivals && sent.query.Kind != ledger.QueryReceived {
+		return
+	}
+	if answer, err := ledger.OpenAnswerWithViewKey(w.key, w.viewKey, data); err == nil && answer.Statement != nil {
+		w.queries.isBehind = answer.Statement.Received.Count > w.account.IncomingCount
+	}
 }
 
 // creditArrivals advances the balance to the height of arrivals, and reports whether it is then known at that height or later.

@@ -295,3 +295,35 @@ func TestSellerOfALargeNetworkWhoIsPaidInEveryBlockGetsItsAnswers(t *testing.T) 
 		}
 	})
 }
+
+// The seller's own payments take its packets for a while, so that more entries are unread than one answer holds.
+func TestBusySellerOfALargeNetworkCatchesUp(t *testing.T) {
+	for _, paymentsPerSlot := range []int{2, 3, 5} {
+		t.Run(fmt.Sprint(paymentsPerSlot, " payments a slot"), func(t *testing.T) {
+			runLargeNetwork(t, func(n *largeNetwork) {
+				seller, buyer := n.connectPhone(1, lossless), n.connectPhone(0, lossless)
+				n.AdvanceToOffset(0)
+				var lags []int
+				for slot := range 30 {
+					for range paymentsPerSlot {
+						buyer.pay(buyer.NewKey(), newOutput(1, 1))
+					}
+					if slot >= 5 && slot < 9 {
+						seller.pay(seller.NewKey(), newOutput(2, 1))
+					}
+					for range slotLength / time.Second {
+						if time.Sleep(time.Second); !seller.GetBalance().QueryPending {
+							n.Require(seller.RequestIncoming())
+						}
+					}
+					account, _ := n.State.GetAccount(1)
+					readCount := readWallet(seller, func(w *wallet) uint64 { return w.account.IncomingCount })
+					lags = append(lags, int(account.Received.Count-readCount)/paymentsPerSlot)
+				}
+				if slices.Max(lags) > 8 || slices.Max(lags[22:]) > 1 {
+					n.t.Errorf("the seller is behind by %v slots, expected at most 8, and 1 in the end", lags)
+				}
+			})
+		})
+	}
+}

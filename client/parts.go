@@ -145,7 +145,7 @@ func (w *wallet) handlePart(sent *sentRequest, data []byte) (err error) {
 			w.link.RecordQueryPart(err == nil)
 		}
 	}()
-	if isFirstPart {
+	if w.noteBacklog(sent, data); isFirstPart {
 		return w.addFirstPart(sent, firstHeight, data)
 	}
 	if !isSecondPart {

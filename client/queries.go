@@ -39,6 +39,9 @@ type queryState struct {
 	isRequestedByCode bool
 	// needsStatement is set if arrivals cannot answer balanceFrom.
 	needsStatement bool
+	// isBehind is set while the last answer has shown unread incoming payments. Their queries are then urgent, since the
+	// backlog grows while they wait.
+	isBehind bool
 	// arrivalsHeight dates the ledger.QueryArrivals for incomingFrom.
 	arrivalsHeight uint64
 	scan           *historyScan
@@ -85,7 +88,7 @@ func (s *historyScan) prependPage(page *ledger.Page) bool {
 
 type plannedQuery struct {
 	query *ledger.Query
-	// isUrgent gives the query every other packet, since payments wait for its answer.
+	// isUrgent gives the query every other packet, since payments wait for its answer or a backlog grows.
 	isUrgent bool
 }
 
@@ -195,9 +198,9 @@ func (w *wallet) findMostUrgentQuery(mayServeOrders, mayServeRequests, mayReadAh
 	case mayReadAhead && w.canReadList():
 		return plannedQuery{w.newQuery(ledger.QuerySent, w.listReader.Cursor), true}
 	case mayServeRequests && state.incomingCursor != nil:
-		return plannedQuery{query: w.newQuery(ledger.QueryReceived, state.incomingCursor.end)}
+		return plannedQuery{w.newQuery(ledger.QueryReceived, state.incomingCursor.end), state.isBehind}
 	case mayServeRequests && (state.incomingFrom != 0 || state.isRequestedByCode):
-		return plannedQuery{query: w.newIncomingQuery()}
+		return plannedQuery{w.newIncomingQuery(), state.isBehind}
 	case mayServeRequests && state.isRequested():
 		return plannedQuery{query: w.newBalanceQuery()}
 	case mayReadAhead && w.findActiveSearch() != nil:

@@ -76,7 +76,7 @@ func (w *wallet) subtractPaid(index uint64, execution orderbook.Execution) {
 func (w *wallet) adoptSealedBalance(header certifiedHeader, proof *ledger.AccountProof) {
 	account, proven := &w.account, &header.proof.Header
 	isKeyKnown := account.ViewKey != nil && account.ViewKeyHeight > 0 && ledger.KeepsViewKey(w.book.Number, account.ViewKeyHeight, proven.Height)
-	if proof.Item == nil || proof.Item.SealedBalance == nil || !isKeyKnown || proven.Height < account.Balance.Height {
+	if proof.Item == nil || proof.Item.SealedBalance == nil || !isKeyKnown || proven.Height < account.Balance.Height || proof.Sent.Count < w.book.ProvenCount {
 		return
 	}
 	balance := &account.Balance

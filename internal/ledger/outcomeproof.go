@@ -93,6 +93,8 @@ const (
 	itemHasAccumulator
 )
 
+const arrivalsAreSuperseded = 2
+
 // entryEscape precedes an entry in the form of a Page. Any other first byte is 1 + 2 * the index of a known
 // transaction, plus 1 if a summary follows. Zero ends the entries.
 const entryEscape = 0xff
@@ -230,11 +232,13 @@ type Arrivals struct {
 	Path   merkle.ItemPath
 	// Page starts at Query.End. Its Start is not sent.
 	Page Page
+	// IsSuperseded is the exit's word that later blocks have further entries, for which there is no room.
+	IsSuperseded bool
 }
 
 // AppendTo appends the binary form, which is not self-delimiting. An entry has 1 + its age in blocks in place of its height.
 func (a *Arrivals) AppendTo(buffer []byte) []byte {
-	buffer = a.Path.AppendTo(append(buffer, answerArrivals, byte(a.Height)))
+	buffer = a.Path.AppendTo(append(buffer, setFlag(answerArrivals, arrivalsAreSuperseded, a.IsSuperseded), byte(a.Height)))
 	for _, entry := range a.Page.Received {
 		entry.Height = 1 + a.Height - entry.Height
 		buffer = entry.AppendTo(buffer)
@@ -243,15 +247,18 @@ func (a *Arrivals) AppendTo(buffer []byte) []byte {
 }
 
 // IsArrivals reports whether answer claims to be an Arrivals.
-func IsArrivals(answer []byte) bool { return len(answer) > 0 && answer[0] == answerArrivals }
+func IsArrivals(answer []byte) bool {
+	return len(answer) > 0 && answer[0]&^arrivalsAreSuperseded == answerArrivals
+}
 
 // DecodeArrivals inverts AppendTo, for a query that named start and a height within 127 of nearHeight. The result aliases data.
 func DecodeArrivals(data []byte, start Checkpoint, nearHeight uint64) (*Arrivals, error) {
 	reader := wire.NewReader(data)
-	if kind := reader.Uint8(); kind != answerArrivals {
+	kind := reader.Uint8()
+	if !IsArrivals(data) {
 		reader.Fail("first byte is %#x", kind)
 	}
-	arrivals := &Arrivals{Height: expandHeight(reader.Uint8(), nearHeight), Page: Page{Start: start}}
+	arrivals := &Arrivals{Height: expandHeight(reader.Uint8(), nearHeight), Page: Page{Start: start}, IsSuperseded: kind != answerArrivals}
 	arrivals.Path.ReadFrom(reader)
 	for reader.Err() == nil && reader.Len() > 0 && data[len(data)-reader.Len()] != 0 {
 		entry := readReceivedEntry(reader, start.Count+uint64(len(arrivals.Page.Received)))

@@ -36,11 +36,11 @@ type reply struct {
 	// confirmation is set for a submission, and answer for a query.
 	confirmation *ledger.Confirmation
 	answer       *ledger.Answer
-	// arrivals takes the place of answer if its entries fit, and otherwise secondPart does, if it is set.
-	arrivals       *ledger.Arrivals
-	secondPart     []byte
-	walk           *walk
-	needsSealedKey bool
+	// One of arrivals takes the place of answer if its entries fit, and otherwise secondPart does, if it is set.
+	arrivals           []arrivalsPath
+	secondPart         []byte
+	walk, arrivalsWalk *walk
+	needsSealedKey     bool
 	// isAuthentic is set if the query or a submitted transaction is the account's. minSequence is the lowest sequence
 	// number of such a transaction, and bounds how far back the submission may page.
 	isAuthentic bool
@@ -294,11 +294,8 @@ func (r *reply) planAnswer(source stateReader, logs []*sentLog, size int) {
 	if !isLive || room >= minNewestPageRoom || query.End.Count >= statement.Received.Count {
 		return
 	}
-	if arrivals := source.findArrivalsPath(logs, statement.Number, statement.Received); arrivals != nil {
-		maxCount := (size - len(arrivals.AppendTo(nil))) / minArrivalSize
-		if maxCount > 0 && statement.Received.Count-query.End.Count <= uint64(maxCount) {
-			r.arrivals = arrivals
-		}
+	if statement.Received.Count-query.End.Count <= uint64((maxItemAge+1)*size/minArrivalSize) {
+		r.arrivals = source.listArrivalsPaths(logs, statement.Number)
 	}
 }
 
@@ -315,14 +312,14 @@ func (r *reply) planPage(reader *historyReader, size int) {
 		}
 		return
 	case r.arrivals != nil:
-		r.walk = &walk{key: ledger.GetReceivedKey(statement.Number), maxSize: size, knownCount: query.End.Count, hasKnownStart: true}
-		reader.planWalk(r.walk, statement.Received, ledger.Checkpoint{})
+		r.arrivalsWalk = &walk{key: ledger.GetReceivedKey(statement.Number), maxSize: math.MaxInt32, knownCount: query.End.Count, hasKnownStart: true}
+		reader.planWalk(r.arrivalsWalk, statement.Received, ledger.Checkpoint{})
 	}
 	room := size - r.answer.ComputeSize(r.needsSealedKey)
 	switch {
 	case room < 0:
 		r.answer.Statement = nil
-	case r.walk != nil || r.secondPart != nil:
+	case r.secondPart != nil:
 	case query.Kind == ledger.QuerySent:
 		r.walk = &walk{key: ledger.GetSentKey(statement.Number), maxSize: room}
 		if r.answer.Statement == nil && !r.needsSealedKey { // A sealed key is random, and two exits must seal equal bytes.
@@ -391,11 +388,11 @@ func padAnswer(encoded []byte, size int) []byte {
 func (r *reply) sealAnswer(sealedKey *ledger.SealedViewKey, size int) []byte {
 	var page *ledger.Page
 	if r.arrivals != nil {
-		r.arrivals.Page.Received = r.walk.listUnknown()
-		if encoded := r.arrivals.AppendTo(nil); len(r.arrivals.Page.Received) > 0 && len(encoded) <= size {
-			return padAnswer(encoded, size)
+		if answer := encodeArrivals(r.arrivals, r.arrivalsWalk.listUnknown(), size); answer != nil {
+			return answer
 		}
-	} else if r.walk != nil {
+	}
+	if r.walk != nil {
 		page = r.walk.page
 	}
 	if r.secondPart != nil {

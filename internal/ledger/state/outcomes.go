@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+	"sort"
 
 	"github.com/bilvana/mixledger/internal/base/prefetch"
 	"github.com/bilvana/mixledger/internal/chain"
@@ -208,19 +209,36 @@ func (b *itemConfirmationBuilder) build(index, end int, hasAccumulator bool) *le
 	return nil
 }
 
-// findArrivalsPath returns an Arrivals without a page for the end of account's received chain, or nil if that has no item.
-func (r stateReader) findArrivalsPath(logs []*sentLog, account uint32, head ledger.Checkpoint) *ledger.Arrivals {
-	logIndex := slices.IndexFunc(logs, func(log *sentLog) bool { return log.height == head.Height })
-	if logIndex < 0 {
-		return nil
+// arrivalsPath proves an account's received chain after the block at blockHeight.
+type arrivalsPath struct {
+	blockHeight uint64
+	ledger.Arrivals
+}
+
+// listArrivalsPaths returns those that logs have for account, newest first and without a page.
+func (r stateReader) listArrivalsPaths(logs []*sentLog, account uint32) (paths []arrivalsPath) {
+	for _, log := range slices.Backward(logs) {
+		tree := &log.outcomes
+		index, isCredited := slices.BinarySearch(tree.credited, account)
+		offset, isSelected := tree.received.findItem(index)
+		if height, isProvable := r.findProofHeight(log); isProvable && isCredited && isSelected {
+			path, _ := tree.nodes.BuildPath(tree.sent.count + offset)
+			paths = append(paths, arrivalsPath{log.height, ledger.Arrivals{Height: height, Path: path}})
+		}
 	}
-	tree := &logs[logIndex].outcomes
-	height, isProvable := r.findProofHeight(logs[logIndex])
-	index, isCredited := slices.BinarySearch(tree.credited, account)
-	offset, isSelected := tree.received.findItem(index)
-	if !isProvable || !isCredited || !isSelected {
-		return nil
+	return paths
+}
+
+// encodeArrivals returns the answer that proves the most of entries, which end the received chain, in size bytes, or nil.
+func encodeArrivals(paths []arrivalsPath, entries []ledger.ReceivedEntry, size int) []byte {
+	for _, path := range paths {
+		count := sort.Search(len(entries), func(index int) bool { return entries[index].Height > path.blockHeight })
+		path.Page.Received, path.IsSuperseded = entries[:count], count < len(entries)
+		if count > 0 && count*minArrivalSize <= size {
+			if answer := padAnswer(path.AppendTo(nil), size); answer != nil {
+				return answer
+			}
+		}
 	}
-	path, _ := tree.nodes.BuildPath(tree.sent.count + offset)
-	return &ledger.Arrivals{Height: height, Path: path}
+	return nil
 }
