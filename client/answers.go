@@ -209,7 +209,8 @@ func (w *wallet) applyConfirmation(
 	// Only the history shows whose the other entries are. Open codes may explain them once their receipt codes arrive.
 	hasOtherEntry := isContradicted || proven.window == nil && !confirmation.Proof.IsPartial() && !isComplete && w.book.HasUnexplained()
 	hasLaterEntry := item != nil && item.IsSuperseded && w.book.ProvenCount == confirmation.Proof.Sent.Count
-	if hasOtherEntry && packet != 0 || (hasOtherEntry || hasLaterEntry) && len(w.book.Transactions) == 0 {
+	isSuspect := w.book.IsTakingOver() || w.book.CountOpenCodes() <= maxInferredCodes
+	if hasOtherEntry && packet != 0 && isSuspect || (hasOtherEntry || hasLaterEntry) && len(w.book.Transactions) == 0 {
 		w.account.NeedsScan = true
 	}
 	return proven, isComplete, w.failure

@@ -56,8 +56,8 @@ func (m *walletModel) waitForFinalStatuses(device *modelDevice) {
 		}
 		executed, timeout := m.n.ListExecuted(0), livenessTimeout
 		if len(open) == 0 && m.mode == modeAged {
-			// A seller pages back through the entries that drop-records adds after its code, about 13 in two packets.
-			timeout += time.Duration(len(executed)/5) * slotLength
+			// A seller pages back through the entries that drop-records adds after its code, about 7 in two packets.
+			timeout += time.Duration(2*len(executed)/5) * slotLength
 		}
 		for _, carried := range m.seller.ListCarried() {
 			isExecuted := slices.ContainsFunc(executed, func(t ledger.ExecutedTransaction) bool { return t.ID.String() == carried.ID })

@@ -13,6 +13,10 @@ import (
 // in between, so that the base advances before signing has to wait for it.
 const maxSettledEntries = ledger.WindowSize / 2
 
+// maxInferredCodes is the number of open codes whose every order the book tries. More can explain entries that it does not
+// infer, and maxSettledEntries then bounds the wait for the history.
+const maxInferredCodes = 4
+
 // applySentPage gives the book the proven end of the sent history, and reports whether earlier entries would tell
 // nothing more. packet is 0 if it came in a code. isNew is orderbook.Proof.IsNew.
 func (w *wallet) applySentPage(packet uint64, proven provenPage, isNew bool) (isComplete bool) {

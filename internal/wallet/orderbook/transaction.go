@@ -70,6 +70,16 @@ func (b *Book) IsSending(sequence uint64) bool {
 	return transaction != nil && b.findOrder(transaction.Spans[0].Order).IsSentByPhone()
 }
 
+// CountOpenCodes returns the number of transactions that this phone does not send.
+func (b *Book) CountOpenCodes() (count int) {
+	for _, transaction := range b.Transactions {
+		if !b.IsSending(transaction.Sequence) {
+			count++
+		}
+	}
+	return count
+}
+
 func (b *Book) sendTransaction(transaction *Transaction) {
 	if !transaction.isOld() && b.IsSending(transaction.Sequence) {
 		b.config.Outbox.Put(transaction.buildItem())
