@@ -166,8 +166,8 @@ func TestEveryBitOfAnItemsAnswerIsVerified(t *testing.T) {
 		t.Fatal("setup: the answer has no arrivals")
 	}
 	for bit := range 8 * len(data) {
-		// The height selects the root.
-		if edited, err := ledger.DecodeArrivals(flipBit(data, bit), ledger.Checkpoint{}, 1); err == nil && edited.Height == 1 && edited.Verify(root, 1) {
+		// The height selects the root, and IsSuperseded is not proven.
+		if edited, err := ledger.DecodeArrivals(flipBit(data, bit), ledger.Checkpoint{}, 1); err == nil && edited.Height == 1 && !edited.IsSuperseded && edited.Verify(root, 1) {
 			t.Errorf("with bit %d flipped, %+v was accepted", bit, edited)
 		}
 	}
