@@ -108,6 +108,25 @@ func TestPayoutThatDiffersFromItsApprovalGetsAnOutcomeForEachRow(t *testing.T) {
 	}
 }
 
+// The first list has every second row, so the outcomes of the second have no runs.
+func TestPayoutWithAlternatingOutcomesPaysEachRowOnce(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		list, id := buildShuffledList(250, 4000), ledger.DerivePayoutID("week 1")
+		n.ApprovePayout(id, 0, convertOutputs(list))
+		isShared := func(row Output) bool { return row.Recipient.GetIndex()%2 == 0 }
+		phone := n.connectPhone(0, lossless)
+		shared := slices.DeleteFunc(slices.Clone(list), func(row Output) bool { return !isShared(row) })
+		phone.settle((*Client).Pay, Order{Key: "first", Outputs: shared, PayoutID: id[:], IsRepeat: true})
+		payment := phone.settle((*Client).Pay, Order{Key: "second", Outputs: list, PayoutID: id[:], IsRepeat: true})
+		credits := n.countCredits()
+		for index, row := range payment.Rows {
+			if (row.Reason == ReasonAlreadyPaidInPayout) != isShared(row.Output) || credits[convertOutputs(list)[index]] != 1 {
+				t.Errorf("row %d is %+v, and was credited %d times", index, row, credits[convertOutputs(list)[index]])
+			}
+		}
+	})
+}
+
 func TestOnlyABusyOnlineWalletDrawsKeysInSeries(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		countSeriesKeys := func(phone *testPhone, period time.Duration) (count int) {
