@@ -127,6 +127,20 @@ func TestPayoutWithAlternatingOutcomesPaysEachRowOnce(t *testing.T) {
 	})
 }
 
+// With its amounts such a transaction exceeds a request, and the wallet must still read it as its latest list.
+func TestRestoredWorkerFinishesAPayoutThatLeftWithoutItsAmounts(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		list, id := buildShuffledList(250, 1<<12), ledger.DerivePayoutID("week 1")
+		n.ApprovePayout(id, 0, convertOutputs(list))
+		lost, order := n.connectPhone(0, lossless), Order{Key: "mine", Outputs: list[:128], PayoutID: id[:], IsRepeat: true}
+		lost.settle((*Client).Pay, order)
+		n.Require(lost.Close())
+		phone := n.restoreFromPhrase(0)
+		order.Outputs, order.IsRepeat = list, false
+		n.expectRows(phone.settle((*Client).Pay, order), slices.Concat(slices.Repeat([]string{"confirmed/already_paid"}, 128), slices.Repeat([]string{"confirmed"}, 122))...)
+	})
+}
+
 func TestOnlyABusyOnlineWalletDrawsKeysInSeries(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		countSeriesKeys := func(phone *testPhone, period time.Duration) (count int) {

@@ -72,14 +72,23 @@ func (c *UnsignedTransaction) AppendPacked(buffer []byte, packing Packing) []byt
 // ComputePackedSize returns the bytes that the signed transaction adds to a request.
 func (c *UnsignedTransaction) ComputePackedSize(packing Packing) int {
 	var buffer [256]byte
-	tag, _, fields := splitAccount(c.AppendPacked(buffer[:0], packing))
-	return len(tag) + len(fields) + ed25519.SignatureSize
+	head, _, fields := splitAccount(c.AppendPacked(buffer[:0], packing))
+	return len(head) + len(fields) + ed25519.SignatureSize
 }
 
-// splitAccount divides an account transaction of any encoding, packed or not, around its account.
-func splitAccount(encoded []byte) (tag, account, fields []byte) {
-	_, size := binary.Uvarint(encoded[1:])
-	return encoded[:1], encoded[1:][:size], encoded[1+size:]
+// findAccountOffset returns the offset of the account in an account transaction, packed or not, that starts as encoded does.
+func findAccountOffset(encoded []byte) int {
+	if accountForms[encoded[0]].encoding == EncodingSalted {
+		return min(1+len(UnsignedTransaction{}.Salt), len(encoded))
+	}
+	return 1
+}
+
+// splitAccount divides an account transaction, packed or not, around its account.
+func splitAccount(encoded []byte) (head, account, fields []byte) {
+	offset := findAccountOffset(encoded)
+	_, size := binary.Uvarint(encoded[offset:])
+	return encoded[:offset], encoded[offset:][:size], encoded[offset+size:]
 }
 
 // appendSubmitted appends the transactions' account and then, without that, each one's packed form and signature.
@@ -91,11 +100,11 @@ func (s *Submission) appendSubmitted(buffer []byte) []byte {
 		if s.Packings != nil {
 			packing = s.Packings[index]
 		}
-		tag, account, fields := splitAccount(contents.AppendPacked(nil, packing))
+		head, account, fields := splitAccount(contents.AppendPacked(nil, packing))
 		if index == 0 {
 			buffer = append(buffer, account...)
 		}
-		buffer = append(append(append(buffer, tag...), fields...), signature...)
+		buffer = append(append(append(buffer, head...), fields...), signature...)
 	}
 	return buffer
 }
@@ -361,7 +370,8 @@ func (r *Request) readSubmitted(reader *wire.Reader, unread []byte, source Amoun
 			reader.Fail("submission must hold 1 to %d transactions", maxSubmittedCount)
 			return
 		}
-		encoded := slices.Concat(rest[:1], account, rest[1:])
+		offset := findAccountOffset(rest)
+		encoded := slices.Concat(rest[:offset], account, rest[offset:])
 		transaction, size, err := readPacked(encoded, &contents, source)
 		switch {
 		case err != nil:

@@ -205,10 +205,18 @@ func FuzzRequest(f *testing.F) {
 	f.Add(newSubmission(sample.signPayment(0, ledger.Output{Recipient: 1, Amount: 1}), sample.signPayment(0, ledger.Output{Recipient: 2, Amount: 1})).Encode())
 	f.Add(ledger.Submission{Transactions: []ledger.Transaction{sample.signPayment(0, ledger.Output{Recipient: 1, Amount: 1})}, End: ledger.Checkpoint{Count: 1, Height: 1}}.Encode())
 	f.Add((&ledger.Query{Kind: ledger.QuerySent, End: ledger.Checkpoint{Count: 1, Height: 1}}).Sign(sample.genesis.ID(), deriveKey(0)))
+	rows := sample.signNext(ledger.UnsignedTransaction{
+		Kind: ledger.KindPayout, Outputs: []ledger.Output{{Recipient: 1, Amount: 1}, {Recipient: 2, Amount: 3}},
+		Orders: []ledger.OrderPart{{ID: ledger.OrderID{1}, RowCount: 2, IsList: true}},
+	})
+	f.Add(ledger.Submission{Transactions: []ledger.Transaction{rows, rows}, Packings: []ledger.Packing{ledger.PackingComplete, ledger.PackingRecipients}}.Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if request, err := ledger.DecodeRequest(data); err == nil {
-			_, err = ledger.SplitTransactions(request.Transactions)
-			requireNoError(t, err)
+		if request, err := ledger.DecodeRequestWith(data, sample.state.FillAmounts); err == nil {
+			requireNoError(t, ledger.VisitTransactions(request.Transactions, func(_ ledger.Transaction, contents *ledger.UnsignedTransaction) {
+				if contents.Account != request.Account {
+					t.Fatalf("a request of account %d has a transaction of account %d", request.Account, contents.Account)
+				}
+			}))
 			if answer := sample.state.AnswerBatch([]ledger.Request{request}, sample, testAnswerSize)[0]; answer != nil && len(answer) != testAnswerSize {
 				t.Fatalf("answer has %d bytes, expected %d", len(answer), testAnswerSize)
 			}
