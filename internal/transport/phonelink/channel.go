@@ -47,7 +47,7 @@ type outgoingFrame struct {
 	// revealsBurst adds its first burstDatagramCount counters to channel.earlyCounters.
 	revealsBurst bool
 	// extraCopyAt, unless it is zero, is when a retransmission leaves without waiting for its timeout. For a coded
-	// frame, heldShards leave then, which are its second half.
+	// frame, heldShards leave then, which are its second half, or else the second copy of its first retransmission.
 	extraCopyAt time.Time
 	heldShards  [][]byte
 	// period is positive for a periodic frame. While it isHeld, only a request causes a retransmission.
@@ -193,6 +193,8 @@ func (c *channel) sendCopy(
 func (c *channel) sendExtraCopy(now time.Time, frame *outgoingFrame, send func([]byte)) {
 	if !frame.isCoded {
 		c.transmit(now, frame, send)
+	} else if frame.heldShards == nil {
+		c.sendCopy(now, frame, typeFrame, frame.data, true, send)
 	}
 	for index, datagram := range frame.heldShards {
 		frame.transmissions[dataShardCount+index].sentAt = now
@@ -209,7 +211,10 @@ func (c *channel) transmit(now time.Time, frame *outgoingFrame, send func([]byte
 		frame.timeoutCount++
 		// The phone's first retransmission is doubled: three attempts then fit in one
 		// timeout, which shortens the lead by a round trip. See journal/phone-lead-time.md.
-		if c.isPhone && frame.timeoutCount == 1 {
+		if frame.isCoded && frame.timeoutCount == 1 && frame.heldShards == nil {
+			// The lead has room for a pause between the two, so that one burst of loss takes both less often.
+			frame.extraCopyAt = now.Add(c.rtt.Mean / 6)
+		} else if c.isPhone && frame.timeoutCount == 1 {
 			copyCount = 2
 		}
 	}

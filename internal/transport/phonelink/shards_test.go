@@ -76,3 +76,16 @@ func TestSecondHalvesOfTwoInterleavedFramesRestoreBoth(t *testing.T) {
 		}
 	})
 }
+
+func TestCopiesOfACodedFramesRetransmissionLeaveApartAndInTime(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		link, _ := f.connect()
+		link.channel.rtt.Reset(time.Second, time.Second)
+		lead := link.ComputeLead() + link.Timeout()
+		must(0, link.SendWithinLead(time.Now(), []byte{1}, time.Now().Add(lead), time.Now().Add(lead)))
+		copies := listSendOffsets(link)[shardCount:]
+		if len(copies) != 2 || copies[1]-copies[0] < 150*time.Millisecond || copies[1]+link.RTT()/2 > lead {
+			f.t.Errorf("copies left at %v of a lead of %v, expected two that are 150 ms apart and in time", copies, lead)
+		}
+	})
+}
