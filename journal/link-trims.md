@@ -1,0 +1,104 @@
+# Fewer bytes on the phone link
+
+## Problem
+
+A phone used 0.60 MB an hour, or 1,670 B a slot, for a payment of 84 B. The target was 0.40. The smaller request (401 to 241 B), the smaller reply
+(496 to 320 B) and the end of the wraps leave about 0.44, so the link and the onion had to give the rest. The same bytes fill an entry's uplink.
+
+## Each change
+
+`go test ./internal/wallet/connection -run LinkBudget -v -link-slots=360`, which is 4,320 slots a link, with IP and UDP headers. The mean weighs 4G, 3G and 2G by 40%, 50% and 10%.
+
+| after | commit | 4G | 3G | 2G | mean, MB an hour | gain |
+|---|---|---|---|---|---|---|
+| the start | 17eaafae | 0.554 | 0.568 | 0.929 | 0.599 | |
+| no wraps | e40ae83a | 0.531 | 0.544 | 0.878 | 0.572 | 0.027 |
+| datagram headers of 22 and 19 B, from 26 and 22; no acknowledgement of a punctual slot frame | f9ce617e | 0.504 | 0.514 | 0.833 | 0.542 | 0.030 |
+| an uplink header of 14 B, from 23; a beacon that is 3 B shorter | 6619413a | 0.500 | 0.509 | 0.826 | 0.537 | 0.005 |
+| one blinded ephemeral key, and no next hop in the inner layer | 4837a39a | 0.486 | 0.493 | 0.799 | 0.521 | 0.016 |
+| the smaller request and reply | | 0.356 | 0.362 | 0.606 | 0.384 | 0.137 |
+
+The third row's two changes were not run apart. By the counts of datagrams, the headers give 0.008 and the acknowledgement 0.022.
+
+## What is left
+
+A slot on 4G, in bytes:
+
+| | a datagram | times | of which |
+|---|---|---|---|
+| Frame up | 375 | 1.10 | IP and UDP 28, link 22, header 14, onion 70, body 241 |
+| Its acknowledgement | 55 | 1.08 | IP and UDP 28, link 19, counter 2, time 6 |
+| Slot frame | 489 | 1.00 | IP and UDP 28, link 21, beacon 119, tag 1, reply 320 |
+| Reply to a probe or a loop, and its acknowledgement | 421 | 0.054 | |
+
+With these payloads, one datagram each way and no loss or probe, the floor is 864 B, or 0.311 MB an hour. 4G is 14% above it.
+
+## The slot frame without an acknowledgement
+
+The phone must notice a missing frame by itself, but does not know when the entry sends it: the commit and the place in the entry's queue both vary.
+
+| option | result |
+|---|---|
+| The phone estimates the time from earlier frames | Not built. After one late block the estimate is late for several slots, and a frame that is lost then costs seconds. |
+| The request is a ping | Not built. A late entry would acknowledge 12,500 of them, 0.28 s of its uplink, in the slot in which it has least. |
+| **The entry announces the time, and decides for each frame** | Built. It knows whether it has kept its word, so a frame that is early or late is simply acknowledged. A loss costs at most 0.5 s more than a round trip, whenever the frame leaves. |
+
+A late frame costs one or two requests and the acknowledgement, so the scheme loses once about half are late. An entry therefore stops announcing after three late frames in eight.
+
+| slot frames arrive, from the boundary | 4G | 3G | 2G |
+|---|---|---|---|
+| p99 before; after | 3.98; 3.73 s | 4.30; 4.46 s | 5.51; 5.63 s |
+
+On 4G the p99 lies at the edge of the 1% that are lost, so it shows nothing. A lost frame costs about 0.15 s more than before, for 2% of the frames.
+
+The first version sent four requests. That is 200 B at the start of every halt, and the ping for an overdue frame follows anyway. So a ping now counts as a request, and
+only the phones of a busy entry, which do not ping, send the third and fourth.
+
+## Frames that miss their slot
+
+Smaller shards leave closer together, so a burst of loss takes more of them. The audit's link model, with the production link and 2,000,000 frames a cell:
+
+MISSES
+
+## One blinded key
+
+Format 2 rejected this for 2% of the data ([onion-format.md](onion-format.md)). It is now 4%, and a tenth of what an entry forwards: 0.17 s of its uplink at 12,500 phones.
+The middle pays one more X25519 operation, and the phone a second pass through the kernel. Commit 6619413a has the two keys.
+
+BLINDING
+
+The exit's layer is still plain HPKE, and the test opens both layers with `crypto/hpke` and `crypto/ecdh`.
+
+## Not built
+
+| option | gain a slot | why not |
+|---|---|---|
+| The entry requests a missing uplink frame, in place of acknowledging each | about 67 B, 6% | The best that is left. But the clock, the RTT, the detection of bursts and of a dead entry, and the wallet's outage rules all rest on that acknowledgement, and a backlogged entry would request every frame. |
+| The extension hash as a leaf of the block's tree | 32 B | A second way to hash a header, beside that of formats 1 to 4. |
+| Tags of 8 B on acknowledgements | 10 B | Truncated Poly1305 is weaker than its length, and no library offers it. |
+| One tag for a coded frame, not one for each shard | 8 B; 80 B on 2G | One forged shard would spoil the frame. |
+| Any 2 of 4 shards; three copies | 10 B; a loss of 17 B | On paper the first misses five times as many slots. |
+| One acknowledgement of a coded frame, not two | 5 B | A twentieth of 2G's frames would count as unacknowledged, and cause pings. |
+| The signers as a list of those who are missing | none | A certificate has little more than two-thirds of them, so 240 validators need about 28 of the bitmap's 30 B. |
+| Fewer probes or loops | up to 46 B | The bound on a censoring entry rests on the probes' rate. |
+| The view digest only when it changes | 4 B | Frames would have two sizes, and the promise checker requires one. |
+
+An arrival time of 4 B in the acknowledgement was built and removed. `TestEntrysClockChangesNoPhonesRate` failed: a phone that had connected while its entry's clock was 40 years off never saw the correction.
+
+## Limits that followed the frame's size
+
+Two limits were shares of a phone's usual bytes, while what they bound is handshakes and status requests, which did not shrink.
+
+| test | before | now |
+|---|---|---|
+| A phone that reaches no entry | At most 1.5 times its usual uplink: 6.3 kB a minute. That would now be 3.4 kB, of which the polls take up to 2.2, and a lookup would never fit. | At most its usual data in both directions: 5.5 kB a minute. |
+| `TestHaltAddsAtMostATenthToAPhonesData` | A tenth more, or 1,630 B a slot in all | A tenth more and 300 B once, or at most 1,150 B a slot in all |
+
+`TestUplinkIsIdenticalForPayingAndIdlePhones` expects 30 datagrams in place of 40. The floods of three tests of requests have doubled with the rate that an entry serves.
+
+## Missing headers
+
+The answer to a resend is now proven against the header of its own block, up to three back. So each uplink frame names those that the phone lacks, in three spare bits, whether or not it pays.
+
+The older rule, which repeated a header if the phone's next packet did not name it, had a loop. With 12,500 phones an entry, frames left after the phones' next packets, so every phone got
+every header twice: 1,260 B a phone in place of 1,050, which made the frames later still. A report that arrives within 1.5 s of the frame's departure now shows no loss.
