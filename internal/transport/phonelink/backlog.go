@@ -12,6 +12,11 @@ import (
 const (
 	// maxQueueDelay applies to the socket's receive queue and to the send queue.
 	maxQueueDelay = 100 * time.Millisecond
+	// Until slotFrameTail after the last slot frame, an entry retransmits retransmissionBurst frames at once and one per
+	// retransmissionInterval. That is a tenth of what 20 Mbit/s carry, and three times the usual loss. More timeouts mean
+	// late acknowledgements, and their retransmissions would delay other phones' first frames.
+	slotFrameTail                               = time.Second
+	retransmissionBurst, retransmissionInterval = 128, 2 * time.Millisecond
 	// busyPingDelay is added to the timeout of a ping to a busy entry.
 	busyPingDelay = 2500 * time.Millisecond
 )
@@ -46,6 +51,16 @@ func (s *Server) getSendDelay() time.Duration {
 // isBacklogged is called with s.mutex held.
 func (s *Server) isBacklogged(now time.Time) bool {
 	return now.Sub(s.lastReceiveDelayAt) < maxQueueDelay || s.getSendDelay() > maxQueueDelay
+}
+
+// allowRetransmission is called with s.mutex held.
+func (s *Server) allowRetransmission(now time.Time) bool {
+	isLimited := now.Sub(s.lastPeriodicAt) < slotFrameTail
+	if s.isBacklogged(now) || isLimited && !s.retransmissionLimiter.Allow(now, retransmissionInterval, retransmissionBurst) {
+		return false
+	}
+	s.retransmissionCount++
+	return true
 }
 
 func (s *Server) canServeRequests() bool {

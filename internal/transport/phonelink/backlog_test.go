@@ -1,6 +1,8 @@
 package phonelink
 
 import (
+	"encoding/binary"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -141,4 +143,56 @@ func TestBusyEntryGetsShardsOnlyIfNoRetransmissionFits(t *testing.T) {
 			}
 		})
 	}
+}
+
+// 12,500 frames take 2.5 s of a 20 Mbit/s uplink. The phones answer every frame but one in 50, after a stall of 0.9 s.
+func TestLateAcknowledgementsDoNotMultiplyASlotsFrames(t *testing.T) {
+	const phoneCount, step, phonesPerStep, stallSteps, lossInterval = 12_500, 10 * time.Millisecond, 50, 90, 50
+	runFixture(t, func(f *fixture) {
+		sentCounts := make([]int, phoneCount)
+		f.server.config.Send = func(datagram udp.Datagram) { sentCounts[datagram.Address.Port()]++ }
+		sessions := make([]*Session, phoneCount)
+		for index := range sessions {
+			from := path{remote: netip.AddrPortFrom(phoneAddress.Addr(), uint16(index))}
+			sessions[index] = f.server.addTestSession(uint32(index), from, [32]byte(authorityKey[32:]), 2*oneWayDelay)
+		}
+		for stepIndex := range phoneCount/phonesPerStep + 3*stallSteps {
+			for index := stepIndex * phonesPerStep; index < (stepIndex+1)*phonesPerStep; index++ {
+				if index < phoneCount {
+					must(0, sessions[index].SendPeriodic([]byte{1}, 6*time.Second, testPeriod))
+				}
+				if answered := index - stallSteps*phonesPerStep; answered >= 0 && answered < phoneCount && answered%lossInterval != 0 {
+					f.server.mutex.Lock()
+					sessions[answered].active.acceptAck(time.Now(), []byte{0, 0}, false)
+					f.server.mutex.Unlock()
+				}
+			}
+			time.Sleep(step)
+		}
+		if count := f.server.GetStatistics().Retransmissions; count > phoneCount/5 {
+			f.t.Errorf("%d frames were retransmitted, expected at most %d", count, phoneCount/5)
+		}
+		f.server.mutex.Lock()
+		defer f.server.mutex.Unlock()
+		for index := 0; index < phoneCount; index += lossInterval {
+			if sentCounts[index] < 2 {
+				f.t.Fatalf("the lost frame of phone %d was not retransmitted", index)
+			}
+		}
+	})
+}
+
+// addTestSession skips the handshake, because thousands of tokens take many seconds to issue.
+func (s *Server) addTestSession(index uint32, from path, authority [32]byte, rtt time.Duration) *Session {
+	var key [32]byte
+	binary.BigEndian.PutUint32(key[:], index)
+	now := time.Now()
+	link := &channel{index: index, sendKeys: newSessionKeys(key), receiveKeys: newSessionKeys(key), lastHeard: now}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	session := s.confirmHandshake(now, &pendingHandshake{
+		id: initiationID{from: from}, link: link, deviceKey: key, authority: authority, respondedAt: now.Add(-rtt), tokenExpiry: now.Add(time.Hour),
+	}, packet{kind: typeFrame})
+	s.advanceSession(now, session)
+	return session
 }

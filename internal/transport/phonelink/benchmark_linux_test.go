@@ -1,7 +1,6 @@
 package phonelink
 
 import (
-	"encoding/binary"
 	"net/netip"
 	"runtime"
 	"sync/atomic"
@@ -56,18 +55,9 @@ func newLoadedEntry(b *testing.B) *loadedEntry {
 	return e
 }
 
-// addSessions skips the handshakes, because issuing their tokens would take longer than the benchmark.
 func (e *loadedEntry) addSessions() {
-	e.server.mutex.Lock()
-	defer e.server.mutex.Unlock()
 	for index := range uint32(loadPhoneCount) {
-		var key [32]byte
-		binary.BigEndian.PutUint32(key[:], index)
-		link, now := &channel{index: index}, time.Now()
-		link.sendKeys, link.receiveKeys, link.lastHeard = newSessionKeys(key), newSessionKeys(key), now
-		from := path{e.sockets[index%phoneSocketCount].LocalAddress(), e.address.Addr()}
-		pending := &pendingHandshake{id: initiationID{from: from}, link: link, deviceKey: key, respondedAt: now.Add(-time.Second), tokenExpiry: now.Add(time.Hour)}
-		e.server.advanceSession(now, e.server.confirmHandshake(now, pending, packet{kind: typeFrame}))
+		e.server.addTestSession(index, path{e.sockets[index%phoneSocketCount].LocalAddress(), e.address.Addr()}, [32]byte{}, time.Second)
 	}
 }
 

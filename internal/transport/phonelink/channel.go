@@ -149,10 +149,12 @@ func (c *channel) flush(now time.Time, send func([]byte)) (next time.Time) {
 	return next
 }
 
-// postponeRetransmissions restarts the timeouts that have expired.
-func (c *channel) postponeRetransmissions(now time.Time) {
+// postponeRetransmissions restarts each timeout that has expired, unless isAllowed admits its retransmission.
+func (c *channel) postponeRetransmissions(now time.Time, isAllowed func(now time.Time) bool) {
 	for i := range c.queue {
-		if frame := &c.queue[i]; len(frame.transmissions) > 0 && !frame.isHeld && !now.Before(frame.retransmitAt) {
+		frame := &c.queue[i]
+		isDue := len(frame.transmissions) > 0 && !frame.isHeld && !now.Before(frame.retransmitAt) && !now.After(frame.deadline)
+		if isDue && !isAllowed(now) {
 			frame.retransmitAt = now.Add(c.getTimeout())
 		}
 	}

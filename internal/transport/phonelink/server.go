@@ -12,6 +12,7 @@ import (
 	"github.com/flynn/noise"
 
 	"github.com/bilvana/mixledger/internal/base/deadlineheap"
+	"github.com/bilvana/mixledger/internal/base/ratelimit"
 	"github.com/bilvana/mixledger/internal/crypto/token"
 	"github.com/bilvana/mixledger/internal/transport/fairqueue"
 	"github.com/bilvana/mixledger/internal/transport/udp"
@@ -81,6 +82,8 @@ type Statistics struct {
 	Handshakes                       uint64
 	// DelayedFrames counts the delivered frames that had waited in the socket for over 100 ms.
 	DelayedFrames uint64
+	// Retransmissions counts the frames that were sent again.
+	Retransmissions uint64
 	// Drops counts discarded datagrams and frames by reason.
 	Drops map[string]uint64
 }
@@ -117,6 +120,10 @@ type Server struct {
 	authoritiesListedAt time.Time
 	// lastReceiveDelayAt is when a datagram that had waited in the socket for maxQueueDelay was last processed.
 	lastReceiveDelayAt time.Time
+	// lastPeriodicAt is when any session last got a periodic frame to send.
+	lastPeriodicAt        time.Time
+	retransmissionLimiter ratelimit.Limiter
+	retransmissionCount   uint64
 }
 
 // NewServer starts a Server. Close releases it.
@@ -234,7 +241,7 @@ func (s *Server) GetStatistics() Statistics {
 	defer s.mutex.Unlock()
 	return Statistics{
 		SessionCount: len(s.byIndex), Handshakes: s.handshakeCount, DelayedFrames: s.delayedCount,
-		QueuedRequestCount: s.requests.Len(), Drops: maps.Clone(s.drops),
+		QueuedRequestCount: s.requests.Len(), Retransmissions: s.retransmissionCount, Drops: maps.Clone(s.drops),
 	}
 }
 

@@ -57,6 +57,9 @@ func (s *Session) SendPeriodic(frame []byte, lifetime, period time.Duration) err
 		return ErrSessionClosed
 	}
 	now := time.Now()
+	if period > 0 {
+		s.server.lastPeriodicAt = now
+	}
 	if err := s.active.enqueue(outgoingFrame{data: frame, deadline: now.Add(lifetime), period: period}); err != nil {
 		s.server.drops["send_refused"]++
 		return err
@@ -127,9 +130,7 @@ func (s *Session) advance(now time.Time) time.Time {
 	idleTimeout := s.server.config.IdleTimeout
 	if s.active != nil && now.Sub(s.active.lastHeard) < idleTimeout && now.Before(s.tokenExpiry) &&
 		s.server.isCurrentAuthority(now, s.authority) {
-		if s.server.isBacklogged(now) {
-			s.active.postponeRetransmissions(now)
-		}
+		s.active.postponeRetransmissions(now, s.server.allowRetransmission)
 		return gridtimer.Earliest(s.active.flush(now, s.sendDatagram), s.active.lastHeard.Add(idleTimeout))
 	}
 	s.dropActive()
