@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
@@ -129,12 +130,19 @@ func (g *guard) answerRound(self chain.ValidatorID, slot uint32, pending map[cha
 			queries[index].answer = message.MaskGuardAnswer(&queries[index].key, answer)
 		}
 	}
-	time.Sleep(time.Until(departure))
+	dealt := make(map[chain.ValidatorID][]message.GuardAnswers, len(pending))
 	for to, items := range pending {
 		for chunk := range slices.Chunk(items, message.MaxGuardItems) {
-			g.sendToExit(self, to, g.dealAnswers(slot, chunk))
+			dealt[to] = append(dealt[to], g.dealAnswers(slot, chunk))
 		}
 	}
+	time.AfterFunc(gridtimer.ClampDelay(time.Until(departure)), func() {
+		for to, messages := range dealt {
+			for _, answers := range messages {
+				g.sendToExit(self, to, answers)
+			}
+		}
+	})
 	g.queryShare += queryShareWeight * (float64(len(queries))/float64(itemCount) - g.queryShare)
 }
 

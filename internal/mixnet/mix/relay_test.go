@@ -174,6 +174,19 @@ func TestBlockThatPrecedesTheGuardsLosesNoAnswer(t *testing.T) {
 	})
 }
 
+// synctest.Test panics if a goroutine is still blocked when the mixers have stopped.
+func TestStopDuringAGuardsRoundLeavesNoGoroutine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := startRelayNetwork(t)
+		network.sendToGuard(guardID, testQuery)
+		offset := network.Genesis.Parameters.HandoffOffset
+		network.advanceTo(relaySlot*slotLength + offset*(100-relayLeadPercent+guardRoundPercents[0]+1)/100)
+		if sent := listSent[message.GuardAnswers](network, guardID); len(sent) > 0 {
+			t.Errorf("the answers left at %v, before the round's fixed time", sent[0].departure)
+		}
+	})
+}
+
 // Otherwise an entry could make a wallet skip its guard by delaying packets.
 func TestPacketThatMissesTheRelayDoesNotBlameTheGuard(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
