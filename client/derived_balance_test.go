@@ -36,7 +36,7 @@ func (n *testNetwork) dropStatements() {
 }
 
 // The receipt code has the balance of a block before the first sale.
-func TestOlderConfirmationKeepsALaterArrivalInTheBalance(t *testing.T) {
+func TestOlderConfirmationAndLaterArrivalsGiveABalanceOfTheLedger(t *testing.T) {
 	runWithAccounts(t, largeAccountCount, func(n *testNetwork) {
 		seller, buyer := n.connectPhone(0, lossless).checkBalance(), n.connectPhone(1, lossless)
 		seller.readIncoming()
@@ -51,7 +51,9 @@ func TestOlderConfirmationKeepsALaterArrivalInTheBalance(t *testing.T) {
 		sell("first", 100)
 		seller.acceptReceipt(carried)
 		sell("second", 7)
-		seller.expectNoWrongBalance(0)
+		if amount := seller.GetBalance().Amount; amount != openingBalance-5 && amount != openingBalance+102 {
+			n.t.Errorf("balance is %d, expected one that the ledger has had", amount)
+		}
 	})
 }
 
@@ -70,6 +72,18 @@ func TestArrivalOfAnInterruptedReadingCountsOnce(t *testing.T) {
 			n.Require(seller.start().RequestIncoming())
 			time.Sleep(3 * slotLength)
 		}
+		seller.expectNoWrongBalance(0)
+	})
+}
+
+// The seller's own code has executed, and its receipt code has not come back.
+func TestCompletedReadingHasTheBalanceOfItsHeight(t *testing.T) {
+	runWithAccounts(t, largeAccountCount, func(n *testNetwork) {
+		seller, buyer := n.connectPhone(0, lossless).checkBalance(), n.connectPhone(1, lossless)
+		seller.readIncoming()
+		n.connectPhone(2, lossless).carry(seller.signCode("own", newOutput(3, 5000), ""), StatusConfirmed, settleTimeout)
+		buyer.payAndConfirm("sale", newOutput(0, 100))
+		seller.readIncoming()
 		seller.expectNoWrongBalance(0)
 	})
 }

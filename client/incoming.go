@@ -177,10 +177,16 @@ func (w *wallet) applyArrivals(packet uint64, header certifiedHeader, arrivals *
 	w.startIncomingReading(packet, end, arrivals.Height, networkTime)
 	w.applyReceivedPage(packet, &arrivals.Page)
 	// A seller who is paid in every block gets no statement unless it asks for one.
-	if state.needsStatement = state.needsStatement || !isCredited && state.balanceFrom != 0; state.needsStatement || state.isBehind || packet < incomingFrom {
+	isAnswer := isCredited && !state.needsStatement
+	if state.needsStatement {
+		state.uncreditedCount = maxUncredited
+	} else if !isAnswer && state.balanceFrom != 0 {
+		state.uncreditedCount++
+	}
+	if !isAnswer || state.isBehind || packet < incomingFrom {
 		state.incomingFrom = incomingFrom
 	} else {
-		state.balanceFrom = 0
+		state.balanceFrom, state.uncreditedCount = 0, 0
 	}
 	return w.failure
 }
@@ -195,10 +201,15 @@ func (w *wallet) noteBacklog(sent *sentRequest, data []byte) {
 	}
 }
 
+// maxStatementAge is the number of blocks after a statement for which arrivals alone keep the balance current.
+const maxStatementAge = 60
+
 // creditArrivals advances the balance to the height of arrivals, and reports whether it is then known at that height or later.
 func (w *wallet) creditArrivals(arrivals *ledger.Arrivals, networkTime time.Time) bool {
 	balance := &w.account.Balance
-	if !balance.Known || balance.Height < w.account.IncomingHeight { // It may lack entries that precede the page.
+	// Arrivals prove nothing of the sent history, in which a carried code or another wallet may have paid.
+	mayLackPayment := w.book.CountOpenCodes() > 0 || arrivals.Height > w.account.ViewKeyHeight+maxStatementAge
+	if !balance.Known || mayLackPayment || balance.Height < w.account.IncomingHeight {
 		return false
 	}
 	for _, entry := range arrivals.Page.Received {

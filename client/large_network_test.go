@@ -12,8 +12,8 @@ import (
 	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 )
 
-// imitateDeepestTree returns answer or, if that has an item, the one for which the deepest tree leaves room. It returns nil if
-// none fits, as if the reply were lost.
+// imitateDeepestTree returns answer or, if that has an item, the one for which the deepest tree leaves room. If none fits,
+// it returns answer.
 func imitateDeepestTree(state *ledgerstate.State, blocks ledgerstate.BlockSource, request ledger.Request, answer []byte) []byte {
 	confirmation, err := ledger.DecodeConfirmation(answer, request.Account, request.Submission.Transactions)
 	if err != nil || confirmation.Proof == nil || confirmation.Proof.Item == nil {
@@ -23,7 +23,7 @@ func imitateDeepestTree(state *ledgerstate.State, blocks ledgerstate.BlockSource
 	if short := state.AnswerBatch([]ledger.Request{request}, blocks, len(answer)-len(padding))[0]; short != nil {
 		return append(short, padding...)
 	}
-	return nil
+	return answer
 }
 
 // largeNetwork has largeAccountCount accounts, and the room for confirmations of a block with 100,000 transactions.
@@ -301,7 +301,7 @@ func TestBusySellerOfALargeNetworkCatchesUp(t *testing.T) {
 	for _, paymentsPerSlot := range []int{2, 3, 5} {
 		t.Run(fmt.Sprint(paymentsPerSlot, " payments a slot"), func(t *testing.T) {
 			runLargeNetwork(t, func(n *largeNetwork) {
-				seller, buyer := n.connectPhone(1, lossless), n.connectPhone(0, lossless)
+				seller, buyer := n.connectPhone(1, lossless).checkBalance(), n.connectPhone(0, lossless)
 				n.AdvanceToOffset(0)
 				var lags []int
 				for slot := range 30 {

@@ -17,6 +17,8 @@ const (
 	pageTimeoutPackets = 8
 	// incomingQueryPeriod gives any query one packet in this many while transactions are queued.
 	incomingQueryPeriod = 4
+	// maxUncredited is the number of arrivals that may delay a statement.
+	maxUncredited = 4
 	// arrivalsHeightStep is the precision of the height in a ledger.QueryArrivals.
 	arrivalsHeightStep = ledger.ArrivalsLifetime / 3
 )
@@ -37,8 +39,11 @@ type queryState struct {
 	incomingTime   time.Time
 	// isRequestedByCode is set from RequestIncomingByCode until the reading ends.
 	isRequestedByCode bool
-	// needsStatement is set if arrivals cannot answer balanceFrom.
+	// needsStatement is set by RequestBalance, which arrivals do not answer.
 	needsStatement bool
+	// uncreditedCount counts the arrivals that have not answered balanceFrom. From maxUncredited on, the query asks for a
+	// statement alone. Arrivals then continue the reading, which is faster than pages.
+	uncreditedCount int
 	// isBehind is set while the last answer has shown unread incoming payments. Their queries are then urgent, since the
 	// backlog grows while they wait.
 	isBehind bool
@@ -172,7 +177,10 @@ func (w *wallet) newBalanceQuery() *ledger.Query {
 // an exit reads blocks only for a new entry, and can prove that in one answer.
 func (w *wallet) newIncomingQuery() *ledger.Query {
 	known := ledger.Checkpoint{Count: w.account.IncomingCount, Accumulator: w.account.IncomingAccumulator, Height: w.queries.arrivalsHeight}
-	if w.queries.needsStatement || known.Count > 0 && known.Accumulator == (chain.Hash{}) {
+	if w.queries.uncreditedCount >= maxUncredited {
+		return w.newBalanceQuery()
+	}
+	if known.Count > 0 && known.Accumulator == (chain.Hash{}) {
 		return w.newQuery(ledger.QueryReceived, ledger.Checkpoint{})
 	}
 	return w.newQuery(ledger.QueryArrivals, known)
@@ -283,10 +291,10 @@ func (w *wallet) advanceQueries(packet uint64, statement *ledger.Statement, netw
 		state.nextIncomingFrom = state.incomingFrom // An earlier session's statement is read, and the request remains.
 	}
 	startsReading := (isRequestedByCode || state.incomingFrom != 0 && (packet == 0 || packet >= state.incomingFrom)) && state.incomingCursor == nil &&
-		statement.Height >= w.account.IncomingHeight
+		statement.Height >= w.account.IncomingHeight && (state.uncreditedCount < maxUncredited || isRequestedByCode)
 	endsBalanceRequest := state.balanceFrom != 0 && packet >= state.balanceFrom
 	if endsBalanceRequest {
-		state.balanceFrom, state.needsStatement = 0, false
+		state.balanceFrom, state.uncreditedCount, state.needsStatement = 0, 0, false
 	}
 	if startsReading || endsBalanceRequest && state.incomingFrom == 0 && w.fork.Read.Count > 0 && !w.config.Offline {
 		w.startSearch(statement.Received, statement.Height)

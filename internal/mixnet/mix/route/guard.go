@@ -97,7 +97,7 @@ func (s *GuardSelector) IsSuspected() bool {
 // countCoverReplies returns the number of replies to cover after which a suspected guard is skipped.
 func (s *GuardSelector) countCoverReplies() int {
 	if s.hasPart && !s.hasInvalidAnswer {
-		return 7
+		return 4
 	}
 	return 0
 }
