@@ -159,13 +159,16 @@ func (g *guard) dealAnswers(slot uint32, items []*guardItem) message.GuardAnswer
 	}
 	answerCount := max(min(computePaddedCount(g.queryShare*float64(len(items))), len(items)), len(queries))
 	dealt := message.GuardAnswers{Slot: slot, Assignments: make([]message.GuardAssignment, len(items)), Answers: make([][]byte, answerCount)}
-	answerIndexes := g.dealer.Perm(answerCount)
-	for position, index := range slices.Concat(queries, others) {
-		answerIndex := answerIndexes[position%answerCount]
-		dealt.Assignments[index] = message.GuardAssignment{CircuitID: items[index].circuitID, AnswerIndex: uint8(answerIndex)}
-		if position < len(queries) {
+	// Some answers have one item more than others, so a query takes a random position and not a random answer.
+	for _, position := range g.dealer.Perm(len(queries) + len(others)) {
+		answerIndex, index := position%answerCount, 0
+		if len(queries) > 0 && dealt.Answers[answerIndex] == nil {
+			index, queries = queries[0], queries[1:]
 			dealt.Answers[answerIndex] = items[index].answer
+		} else {
+			index, others = others[0], others[1:]
 		}
+		dealt.Assignments[index] = message.GuardAssignment{CircuitID: items[index].circuitID, AnswerIndex: uint8(answerIndex)}
 	}
 	for index, answer := range dealt.Answers {
 		if answer == nil {

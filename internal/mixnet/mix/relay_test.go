@@ -264,6 +264,27 @@ func TestMiddleCannotTurnItsQuotaAgainstOneGuard(t *testing.T) {
 	})
 }
 
+// Nine layers share two answers, so five of them share the larger group's.
+func TestSizeOfAGroupDoesNotShowAQuery(t *testing.T) {
+	const trialCount, layerCount = 3000, 9
+	dealer, items := &guard{dealer: route.NewSeededSource([32]byte{1})}, make([]*guardItem, layerCount)
+	for index := range items {
+		items[index] = &guardItem{circuitID: uint32(1 + index)}
+	}
+	items[0].answer = testAnswer
+	largerCount := 0
+	for range trialCount {
+		assignments := dealer.dealAnswers(relaySlot, items).Assignments
+		answerIndex := assignments[0].AnswerIndex
+		if len(slices.DeleteFunc(assignments, func(other message.GuardAssignment) bool { return other.AnswerIndex != answerIndex })) == 5 {
+			largerCount++
+		}
+	}
+	if share := float64(largerCount) / trialCount; share < 0.52 || share > 0.59 {
+		t.Errorf("%.2f of the queries are in the larger group, expected 5/9", share)
+	}
+}
+
 func TestPaddedCountIsRarelyReached(t *testing.T) {
 	source := route.NewSeededSource([32]byte{1})
 	for _, mean := range []float64{0.002, 0.015, 0.1, 1, 9.4, 19} {
