@@ -83,6 +83,8 @@ type Status struct {
 	IngressBytes    [egress.ClassCount]uint64 `json:"ingress_bytes"`
 	EgressBytes     [egress.ClassCount]uint64 `json:"egress_bytes"`
 	Retransmissions uint64                    `json:"retransmissions"`
+	// PhoneRetransmissions counts the frames that were sent to a phone again.
+	PhoneRetransmissions uint64 `json:"phone_retransmissions"`
 	// SocketBufferBytes is the smaller buffer of the UDP socket, or 0 if that is unknown.
 	SocketBufferBytes int `json:"socket_buffer_bytes,omitempty"`
 	// SwapProblem is Environment.SwapProblem while the host has swap.
@@ -135,8 +137,9 @@ func (n *Node) GetStatus() Status {
 		ConnectedPeers: min(meshTotals.ConnectedPeers, n.watcher.GetReachable().Count()), PhoneCount: phoneTotals.SessionCount,
 		Replica: *replicaStatus, Mix: n.mixer.GetStatistics(), MixLateness: egressTotals.MixLateness,
 		IngressBytes: meshTotals.IngressBytes, EgressBytes: egressTotals.Bytes, Retransmissions: meshTotals.Retransmissions,
-		RecentLatenessP99: n.lateness.getRecent(egressTotals.MixLateness).Quantile(0.99),
-		TotalStake:        roster.TotalStake(), Drops: make(map[string]uint64),
+		PhoneRetransmissions: phoneTotals.Retransmissions,
+		RecentLatenessP99:    n.lateness.getRecent(egressTotals.MixLateness).Quantile(0.99),
+		TotalStake:           roster.TotalStake(), Drops: make(map[string]uint64),
 		CohortCount: roster.Parameters.GetCohortCount(), HomeEntryCount: len(roster.ListRegularMixes(chain.LayerEntry)),
 	}
 	if roster.Has(state.Self) {

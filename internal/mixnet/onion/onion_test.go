@@ -139,9 +139,10 @@ func TestEachAuthenticPacketOfAMixedBatchGetsItsOwnEphemeralKey(t *testing.T) {
 		}
 		envelope := must(NewEnvelope(route, rand.Reader))
 		layer := &Layer{Label: route.Label, Packet: envelope.Seal(testBody), IsOuter: true}
-		if index%3 == 1 {
+		switch index % 3 {
+		case 1:
 			layer.Packet, layer.IsOuter = envelope.SealInner(testBody), false
-		} else if index%3 == 2 {
+		case 2:
 			layer.Label.Slot++
 		}
 		layers = append(layers, layer)

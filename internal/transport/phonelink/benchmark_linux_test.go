@@ -90,6 +90,7 @@ func (e *loadedEntry) runPhones(startedAt time.Time, period time.Duration) time.
 			}
 		}
 		for pausedAt := time.Now(); time.Since(pausedAt) < 20*time.Microsecond; {
+			continue // A sleep would involve the scheduler, whose time counts as the entry's.
 		}
 	}
 	return readCPUTime(unix.RUSAGE_THREAD) - before

@@ -57,7 +57,8 @@ const (
 
 func listCounters(status node.Status) map[string]uint64 {
 	counters := map[string]uint64{
-		"mesh/retransmissions": status.Retransmissions, "mix/payload_frames": status.Mix.PayloadFrames, "mix/delivered": status.Mix.Delivered,
+		"phonelink/retransmissions": status.PhoneRetransmissions,
+		"mesh/retransmissions":      status.Retransmissions, "mix/payload_frames": status.Mix.PayloadFrames, "mix/delivered": status.Mix.Delivered,
 		"mix/delivered_late": status.Mix.DeliveredLate, "mix/dummy_replies": status.Mix.DummyReplies,
 		"mix/suspicion_certificates": status.Mix.SuspicionCertificates, "mix/probes": status.Mix.ProbesSent,
 	}
