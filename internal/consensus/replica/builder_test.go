@@ -237,27 +237,6 @@ func TestProposerOfTheNextRoundCannotOccupyTheRelays(t *testing.T) {
 	}
 }
 
-func TestRangesFollowTheLoad(t *testing.T) {
-	const accountCount, busyCount, bytesPerAccount = 60_000, 3000, 400
-	var history streamHistory
-	for range 4 {
-		ends := history.splitAccounts(accountCount, 6)
-		if !slices.IsSorted(ends) || len(ends) != 6 || ends[5] != accountCount {
-			t.Fatalf("ranges end at %v, expected 6 up to %d", ends, accountCount)
-		}
-		history.loads = nil
-		for index, end := range ends {
-			start := slices.Concat([]uint32{0}, ends)[index]
-			history.loads = append(history.loads, rangeLoad{end, int(min(end, busyCount)-min(start, busyCount)) * bytesPerAccount})
-		}
-	}
-	for _, load := range history.loads {
-		if load.size > busyCount*bytesPerAccount/4 {
-			t.Fatalf("ranges are %v, expected none with over a quarter of the bytes", history.loads)
-		}
-	}
-}
-
 func TestBudgetFollowsTheFasterOfTwoLargeBlocks(t *testing.T) {
 	parameters := chain.GetDefaultParameters(chain.ScheduleSlotted)
 	plan := &protocol.Plan{RelayBitsPerSecond: 20e6}
@@ -280,15 +259,6 @@ func TestBudgetFollowsTheFasterOfTwoLargeBlocks(t *testing.T) {
 		history.recordBlock(step.size, 2*time.Second, 2*time.Second, 2*time.Second+step.duration)
 		if budget := history.getBlockBudget(plan); budget != step.expected {
 			t.Errorf("budget after %s is %d, expected %d", step.name, budget, step.expected)
-		}
-	}
-}
-
-func TestOneBusyAccountGetsAThirdOfTheBlock(t *testing.T) {
-	for expected, sizes := range map[int][3]int{3: {1000, 600 << 10, 1000}, 16: {3 << 20, 3 << 20, 3 << 20}} {
-		history := streamHistory{loads: []rangeLoad{{1, sizes[0]}, {2, sizes[1]}, {3, sizes[2]}}}
-		if count := history.chooseRangeCount(60, 10<<20); count != expected {
-			t.Errorf("ranges of %v bytes are followed by %d ranges, expected %d", sizes, count, expected)
 		}
 	}
 }

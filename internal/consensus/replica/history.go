@@ -25,12 +25,6 @@ const (
 	minPacingBlocks, maxPacingBlocks = 3, 8640
 )
 
-// rangeLoad is the size of one range of a block.
-type rangeLoad struct {
-	end  uint32
-	size int
-}
-
 // streamHistory adapts the size, the ranges and the redundancy of a block to earlier ones.
 type streamHistory struct {
 	*tip
@@ -40,7 +34,7 @@ type streamHistory struct {
 	fullRedundancyUntil, proofsUntil, pacingUntil uint64
 	pacingBlocks                                  uint64
 	// loads describes the latest block that this validator has received as shards.
-	loads []rangeLoad
+	loads accountLoads
 	// sustainableSizes holds, for the last two blocks, the size that would just have met the deadline, or 0 if unknown.
 	sustainableSizes [2]int64
 }
@@ -87,54 +81,4 @@ func (h *streamHistory) recordBlock(size int, earliestHandoffAt, handoffAt, quor
 	if size >= minMeasuredSize && quorumAt > handoffAt {
 		h.sustainableSizes[0] = max(1, int64(float64(size)*float64(available)/float64(quorumAt-handoffAt)))
 	}
-}
-
-func (h *streamHistory) getLastBodySize() (size int) {
-	for _, load := range h.loads {
-		size += load.size
-	}
-	return size
-}
-
-// chooseRangeCount returns the number of ranges of a block of up to blockBytes. accountRangeCount is what the number of
-// accounts calls for.
-func (h *streamHistory) chooseRangeCount(accountRangeCount, blockBytes int) int {
-	const concentratedRangeCount = 3
-	bodySize := h.getLastBodySize()
-	limit := min(protocol.MaxRangeCount, blockBytes/(2*protocol.MaxHandoffSize))
-	for _, load := range h.loads {
-		// Ranges have equal limits, and one account, such as a payout's payer, cannot be divided among them.
-		if load.size > max(bodySize/2, bytesPerRange) {
-			limit = min(limit, concentratedRangeCount)
-		}
-	}
-	return max(1, min(max(accountRangeCount, bodySize/bytesPerRange), limit))
-}
-
-// splitAccounts returns the ends of rangeCount ranges that would have had equal sizes in the latest block, if each
-// account had also sent an equal part of a fifth of that block. Whatever a faulty proposer has made of its ranges, none
-// thus holds more than six times its share of the accounts.
-func (h *streamHistory) splitAccounts(accountCount uint32, rangeCount int) (ends []uint32) {
-	const evenPartDivisor = 5
-	bodySize := int64(h.getLastBodySize())
-	bytesPerAccount := 1 + bodySize/max(1, evenPartDivisor*int64(accountCount))
-	total := bodySize + bytesPerAccount*int64(accountCount)
-	var start uint32
-	var sizeBefore int64
-	for _, load := range append(h.loads[:len(h.loads):len(h.loads)], rangeLoad{end: accountCount}) {
-		end := min(max(load.end, start), accountCount)
-		size := int64(load.size) + bytesPerAccount*int64(end-start)
-		for size > 0 && len(ends) < rangeCount-1 {
-			offset := total*int64(len(ends)+1)/int64(rangeCount) - sizeBefore
-			if offset > size {
-				break
-			}
-			ends = append(ends, start+uint32(int64(end-start)*offset/size))
-		}
-		start, sizeBefore = end, sizeBefore+size
-	}
-	for len(ends) < rangeCount {
-		ends = append(ends, accountCount)
-	}
-	return ends
 }

@@ -122,11 +122,11 @@ func (p *planner) createPlan() *protocol.Plan {
 
 	accountCount := p.state.GetSummary().AccountCount
 	accountsPerRange := cmp.Or(p.config.AccountsPerRange, defaultAccountsPerRange)
-	rangeCount := p.streams.chooseRangeCount(int(accountCount)/accountsPerRange, plan.BlockBytes)
+	rangeCount := p.streams.loads.chooseRangeCount(int(accountCount)/accountsPerRange, plan.BlockBytes)
 	for _, builder := range p.drawBuilders(p.listBuilderCandidates(plan, participants), rangeCount-1) {
 		plan.Ranges = append(plan.Ranges, protocol.Range{Builder: builder})
 	}
-	for index, end := range p.streams.splitAccounts(accountCount, len(plan.Ranges)) {
+	for index, end := range p.streams.loads.splitAccounts(accountCount, len(plan.Ranges)) {
 		plan.Ranges[index].End = end
 	}
 	return plan

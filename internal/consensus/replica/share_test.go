@@ -21,12 +21,12 @@ func TestEarlierBlockCannotPutAllAccountsInOneRange(t *testing.T) {
 		"last accounts":  func(index uint32) uint32 { return accountCount - rangeCount + index + 1 },
 		"unordered":      func(uint32) uint32 { return drawEnd(2 * accountCount) },
 	} {
-		var history streamHistory
+		var loads accountLoads
 		for index := range uint32(rangeCount) {
-			history.loads = append(history.loads, rangeLoad{getEnd(index), rangeSize})
+			loads = append(loads, accountLoad{getEnd(index), rangeSize})
 		}
 		var start uint32
-		for _, end := range history.splitAccounts(accountCount, rangeCount) {
+		for _, end := range loads.splitAccounts(accountCount, rangeCount) {
 			if limit := uint32(6*accountCount/rangeCount + 1); end-start > limit {
 				t.Errorf("%s: a range has %d accounts, expected at most %d", name, end-start, limit)
 			}

@@ -15,6 +15,8 @@ type parsedPart struct {
 	chunk ledgerstate.Chunk
 	// isInvalid is final. isVerified means that the signatures have been checked.
 	isInvalid, isVerified bool
+	// loads is set by the execution.
+	loads accountLoads
 }
 
 // streamExecutor checks the lanes of one round as they arrive, and executes them in the order of their ranges. It
@@ -173,6 +175,9 @@ func (s *streamExecutor) executePart(parsed *parsedPart) {
 	delete(s.parsed, parsed.part.Lane)
 	s.executed, s.bodyBytes = append(s.executed, parsed), s.bodyBytes+parsed.part.Size
 	parsed.isInvalid = parsed.isInvalid || s.executor.AddChunk(parsed.chunk) != nil
+	if !parsed.isInvalid {
+		parsed.loads = measureLoads(parsed.chunk.ListSenders(), parsed.part.Size)
+	}
 	if parsed.isVerified {
 		parsed.releaseChunk()
 	}
@@ -197,7 +202,7 @@ func (s *streamExecutor) finishBlock() {
 	s.clock.setTimer(&s.schedule.executionTimer, 0)
 	s.announceExecution(s.block)
 	s.streams.loads = nil
-	for index, executed := range s.executed {
-		s.streams.loads = append(s.streams.loads, rangeLoad{s.plan.Ranges[index].End, executed.part.Size})
+	for _, executed := range s.executed {
+		s.streams.loads = append(s.streams.loads, executed.loads...)
 	}
 }

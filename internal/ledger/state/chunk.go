@@ -3,6 +3,7 @@ package state
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 
@@ -26,6 +27,22 @@ func (c Chunk) GetData() []byte { return c.batch.data }
 
 // Len returns the number of transactions.
 func (c Chunk) Len() int { return c.batch.Len() }
+
+// ListSenders yields the account and the row count of each transaction, in order. The office's have account 0.
+func (c Chunk) ListSenders() iter.Seq2[uint32, int] {
+	return func(yield func(account uint32, rowCount int) bool) {
+		for index := range c.batch.candidates {
+			item := &c.batch.candidates[index]
+			account := item.account
+			if item.kind.GetClass() != ledger.ClassAccount {
+				account = 0
+			}
+			if !yield(account, int(item.rowCount)) {
+				return
+			}
+		}
+	}
+}
 
 // chunkBuffers is the memory of a parsed chunk. The zero value is ready to use.
 type chunkBuffers struct {
