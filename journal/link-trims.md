@@ -115,12 +115,13 @@ An arrival time of 4 B in the acknowledgement was built and removed. `TestEntrys
 
 ## Limits that followed the frame's size
 
-Two limits were shares of a phone's usual bytes, while what they bound is handshakes and status requests, which did not shrink.
+Three limits were shares of a phone's usual bytes, while what they bound is handshakes and status requests, which did not shrink.
 
 | test | before | now |
 |---|---|---|
 | A phone that reaches no entry | At most 1.5 times its usual uplink: 6.3 kB a minute. That would now be 3.4 kB, of which the polls take up to 2.2, and a lookup would never fit. | At most its usual data in both directions: 5.5 kB a minute. |
 | `TestHaltAddsAtMostATenthToAPhonesData` | A tenth more, or 1,630 B a slot in all | A tenth more and 300 B once, or at most 1,150 B a slot in all |
+| `TestHaltOfWholeValidatorsAddsAtMostATenthToPhoneData` | A tenth more: about 148 B a slot | A tenth more and 500 B once: 147 B a slot |
 
 `TestUplinkIsIdenticalForPayingAndIdlePhones` expects 30 datagrams in place of 40. The floods of three tests of requests have doubled with the rate that an entry serves.
 
