@@ -167,3 +167,7 @@ holds a confirmation or about eight arrivals there, and a backlog beyond four bl
 | `TestPagesOfAnOldCodeEndItsBackoff`, `TestExpiredCodeIsProvenVoid`, three of `resume_test.go`, the aged random test's seller, `TestCarriedCheckGivesANewBalanceAfterAnUnfinishedOne`, `TestCarriersOfOnePayerAllGetTheirPagesFromOneRead` | Their limits or counts follow the page's size |
 | `TestPollingForIncomingPaymentsAsksForPagesOnlyAfterAChange` | It now expects no page query at all |
 | `TestAnswersFitAtTheLargestAccountCount` | `TestBothPartsFitAtTheLargestAccountCount` |
+
+The wallet model with 5,000 accounts also found an older gap, in its 392nd case. A restored wallet entered a list again, 400 entries after its start. The next wallet took that part
+for the start, and accepted an edited file as a new list without asking. A part that the ledger answers from an earlier entry no longer counts as a start, and a reading
+that ends without one is incomplete. A repeat that shares no row with the earlier entries still looks like a start.

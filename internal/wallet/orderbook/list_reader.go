@@ -53,7 +53,8 @@ func (r *ListReader) ReadPage(page *ledger.Page) {
 		r.UnreadCount, r.PassedCount = index, r.PassedCount+1
 		r.readEntry(index, &entry)
 		if r.IsFinished = index == 0 || r.PassedCount >= ledger.RememberedCount || r.hasPassedStart(); r.IsFinished {
-			r.IsIncomplete, r.Sequences = r.IsIncomplete || index > 0 && len(r.List.Rows) == 0, nil
+			lacksStart := len(r.List.Rows) == 0 || r.List.ID != nil && !r.HasFirstAttempt
+			r.IsIncomplete, r.Sequences = r.IsIncomplete || index > 0 && lacksStart, nil
 			return
 		}
 	}
@@ -98,6 +99,11 @@ func (r *ListReader) readEntry(index uint64, entry *ledger.SentEntry) {
 // isRecorded reports whether the ledger knows a row's list after this outcome.
 func isRecorded(outcome ledger.Outcome) bool { return outcome != ledger.OutcomeForgotten }
 
+// followsEarlierEntry reports whether an earlier entry had the row's list. Another wallet enters that as a first attempt.
+func followsEarlierEntry(outcome ledger.Outcome) bool {
+	return outcome == ledger.OutcomePaidBefore || outcome == ledger.OutcomeRejectedBefore || outcome == ledger.OutcomeOrderConflict
+}
+
 func (r *ListReader) readPart(
 	index uint64, entry *ledger.SentEntry, contents *ledger.UnsignedTransaction, part ledger.OrderPart, first int, outcomes []ledger.Outcome,
 ) {
@@ -111,7 +117,8 @@ func (r *ListReader) readPart(
 		return
 	}
 	if r.PassedCount = 0; entry.Sequence <= r.FirstSequence {
-		r.FirstSequence, r.HasFirstAttempt = entry.Sequence, part.After == 0 && !part.IsContinuation
+		isRepeat := slices.ContainsFunc(outcomes[first:][:part.RowCount], followsEarlierEntry)
+		r.FirstSequence, r.HasFirstAttempt = entry.Sequence, part.After == 0 && !part.IsContinuation && !isRepeat
 	}
 	for offset, output := range contents.Outputs[first:][:part.RowCount] {
 		row := Row{Recipient: output.Recipient, Amount: output.Amount, Offset: part.GetOffset(offset)}

@@ -57,3 +57,21 @@ func TestListReaderEndsOnlyBeforeTheFirstPartOfTheLatestList(t *testing.T) {
 		}
 	}
 }
+
+func TestListReaderIsIncompleteIfARepeatedListBeganBeforeItsEntries(t *testing.T) {
+	var parts []testPart
+	for offset := range uint64(ledger.RememberedCount + 1) {
+		parts = append(parts, testPart{sequence: 3 + offset})
+	}
+	parts[ledger.RememberedCount].list = 1
+	for outcome, expected := range map[ledger.Outcome]bool{ledger.OutcomeConfirmed: false, ledger.OutcomeOrderConflict: true} {
+		page := buildPage(t, 3, parts)
+		last := &page.Sent[ledger.RememberedCount]
+		*last, _ = ledger.NewSentEntry(last.Transaction, ledger.SummarizeOutcomes([]ledger.Outcome{outcome}))
+		var reader ListReader
+		reader.Start(page.ComputeEnd())
+		if reader.ReadPage(page); !reader.IsFinished || reader.IsIncomplete != expected {
+			t.Errorf("after %q, IsFinished is %v and IsIncomplete is %v, expected true and %v", outcome, reader.IsFinished, reader.IsIncomplete, expected)
+		}
+	}
+}
