@@ -13,6 +13,7 @@ with unit tests. No cryptographer has seen any of this.
 | 4 | A sealed balance of an older block could undo the subtraction of a later payment that had none. | Reading only | The proof must have the latest proven sent count, like a statement |
 | 5 | An item's position is exact. Someone who pays from the accounts on both sides of another learns whether that one has an item in the block. | Reading only | A limit |
 | 6 | Arrivals ended a balance request, although they prove nothing about the sent chain. | 1,000,100 in place of 995,100 after a carried code | Arrivals advance the balance only without an open code, and for 60 blocks after a statement. A copy's payment can be missing from it for that long |
+| 7 | A guard dealt a query into one of the largest groups of layers that share an answer, so the relaying exit knew that the others were cover. | 3,000 of 3,000 trials, in place of a third | A query takes a random position |
 
 The argument for 128 bits is about forgery, and the groups of finding 1 did not weaken it. The salt had a second function that the
 argument does not need: it makes every sibling differ from block to block. Findings 2 to 4 and 6 have one cause: a balance that is derived
@@ -46,4 +47,4 @@ office transactions come first in a block, and the wallet computes the height of
 - The constant time of `bigmod`, by measurement.
 - The order records, the large snapshots and the office's new formats.
 - Any run on a real network, and the wallet with a real tree of 16 or 17 levels.
-- The arrival proofs from earlier blocks for a busy seller, and the relay of queries to the guard. Both came after the review.
+- The phone's side of the guard relay, and the wallet's side of a busy seller's arrivals. The validator's side of both was read once.
