@@ -122,7 +122,7 @@ func (e *episode) drawTransit() time.Duration {
 
 // routePacket sends a packet of phone, which reaches its entry at arrival, through the three layers.
 func (e *episode) routePacket(phone, slot int, arrival time.Duration) packet {
-	drawn := e.random.DrawRoute(&e.view, onion.Label{Slot: uint32(slot)})
+	drawn := e.random.DrawRoute(&e.view, onion.Label{Slot: uint32(slot), IsBatched: mix.HoldsReplies(e.genesis)})
 	p := packet{
 		slot: slot, arrival: arrival, middle: int(drawn.Middle.Node) / chain.LayerCount,
 		exit: int(drawn.Exit.Node) / chain.LayerCount,
