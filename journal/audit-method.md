@@ -74,3 +74,10 @@ captures a phone worker lagged by up to 1.2 s.
 
 **Two `poisson` results were over three standard errors from chance:** 0.521 during the halt, and 0.462 for the busiest quarter. Neither
 recurred with seeds 22 and 23, which gave 0.488 and 0.481, and 0.505 twice. The manual keeps the first run.
+
+## Cohorts and backups
+
+A phone's evidence is kept for its *group*, which is now its home entry and its cohort. The flows through the middles are traced for each cohort alone, since every mix sees the label. Tracing a million packets takes a second for each payment, so the two adversaries
+that do not learn the cohort get 100 payments, and a stronger one that is told the cohort gets 1,000. Two controls divide a group by four, by redrawing the cohorts or by sending its phones to different backups, and the audit finds exactly that factor.
+
+The simulation drew its routes with a label that was not batched. It therefore missed the bound on the sum of the delays, and lost 0.3% of its slots to the earlier hand-off, until that figure showed it.

@@ -72,3 +72,7 @@ That the exit vouches for the relay also replaced the test by cover before a gua
 | The same after a lost reply | 10 s | 20 s |
 
 The last two rows are the price. `TestSellerOfALargeNetworkSeesAnArrivalWithinOneSlot` became `TestSellerOfALargeNetworkSeesAnArrivalOneSlotAfterThePayer`, with the same schedule. A phone sends and receives the same bytes as before.
+
+The relay is 170 B for each layer and its padding. With 24 validator processes, 6,000 phones that check every 30 s and 150 tx/s, 5 messages of answers came too late in the whole run, and the p50 of the payments was 8.3 s, against 8.8 s without the relay. That is one run each on a busy machine, so it shows only that nothing broke.
+
+My first dealing put every query into a largest group, which let an exit rule out the others. A query now takes a random position.
