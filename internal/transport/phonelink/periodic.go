@@ -79,7 +79,8 @@ type periodicReceiver struct {
 
 // acceptPeriodicFrame returns the frame in received, or nil for a duplicate.
 func (l *Link) acceptPeriodicFrame(now time.Time, received packet, send func([]byte)) []byte {
-	if received.kind != typeHeldFrame || l.periodic.hasRequested {
+	// TCP takes RTT samples from what the phone sends, and with one a slot its timeout exceeds the lead for longer.
+	if received.kind != typeHeldFrame || l.periodic.hasRequested || l.channel.isStream {
 		l.channel.sendAck(typeAck, received.counter, nil, send)
 	}
 	wait := time.Duration(binary.BigEndian.Uint16(received.payload)) * announcementUnit

@@ -84,6 +84,16 @@ func TestPunctualPeriodicFrameIsOneDatagram(t *testing.T) {
 	})
 }
 
+func TestHeldFrameIsAcknowledgedOverAStream(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		r := newPeriodicRun(f)
+		r.link.UseStream()
+		if r.sendAndWait(testPeriod); r.counts[typeHeldFrame] != 1 || r.counts[typeAck] != 1 {
+			f.t.Errorf("the datagrams are %v, expected a held frame and its acknowledgement", r.counts)
+		}
+	})
+}
+
 func TestLostPeriodicFrameCostsARoundTripWheneverItLeaves(t *testing.T) {
 	const maxDelay = 3*oneWayDelay + 2*testPeriod/toleranceDivisor + 2*timerGranularity
 	for shift := -3 * time.Second; shift <= 3*time.Second; shift += 240 * time.Millisecond {
