@@ -257,14 +257,14 @@ func (f *prefetchCheckingFile) ReadAt(data []byte, offset int64) (int, error) {
 func TestReadsOfSinglePaymentsAreStartedAhead(t *testing.T) {
 	const accountCount = logDistance + orderPageSize
 	f := newFixture(t, accountCount, 1000)
-	f.commitBlock(f.signSingles(0, accountCount, 24)...)
+	f.commitBlock(f.signSingles(0, accountCount, 12)...)
 	f.state.FlushOrders()
 	file := &prefetchCheckingFile{ScratchFile: f.state.orders.file}
 	f.state.orders.file, f.saltCount = file, 0
 	var repeats []ledger.Transaction
 	for account := range uint32(accountCount) {
 		repeats = append(repeats, f.signSingles(account, account+1, 1)...)
-		f.saltCount += 23
+		f.saltCount += 11
 	}
 	if f.executeBatches(testMaxBodyBytes, f.checkTransactions(repeats...)); file.readCount < accountCount/2 || file.waitingCount > 0 {
 		t.Errorf("%d of %d reads were not prefetched, expected none of many", file.waitingCount, file.readCount)
