@@ -12,7 +12,7 @@ in which 200,000 payers had filled their order logs, the heap had 1,350 B for ea
 | Keys, balance, window and two chains | 153 | 184 | 184 |
 | The expanded key | 0 | 64 | 0, but for the first 131,072 accounts |
 | The key's copy for the office's proofs | 0 | 32 | 32 |
-| Leaf digest, tree and overlay index | 36 | 100 | 48, by the grouped tree of format 5 |
+| Leaf digest, tree and overlay index | 36 | 100 | about 48, with the tree of format 5 |
 | **Any account** | **189** | **380** | **264** |
 | Order digest, sizes, checksums, horizon | 56 | 128 | 76 |
 | Filter: log2(25) bits for each of 288 orders on average | 167 | 512 | 256 |
@@ -69,7 +69,7 @@ so **differences below a fifth are noise**. Each cell has the execution, and in 
 | 1126357f, with the outcome tree | 78 (28), 49 (17), 56 (18) | 440 (289), 414 (257), 448 (267) |
 | The same in groups of 512 rows, not 2,048 | 82 (29), 81 (29), 49 (17) | 412 (246), 454 (278), 459 (273) |
 
-The large block's stream fell from about 215 to 165 ms, and is 2.4 times its limit. The design point's block did not get measurably faster: its state fits the caches, and its profile is flat. Smaller groups gained nothing. What follows the last chunk is the trees, and now the larger part.
+The large block's stream fell from about 215 to 165 ms, and is 2.4 times its limit. The design point's block did not get measurably faster: its state fits the caches, and its profile is flat. Smaller groups gained nothing. What follows the last chunk is the trees, and now the larger part: three-quarters of it is the salted tree, which hashes every account in each block.
 
 | old payers, after 40 to 50 blocks | live heap | execution, ms | flush, ms |
 |---|---|---|---|
