@@ -81,3 +81,6 @@ A phone's evidence is kept for its *group*, which is now its home entry and its 
 that do not learn the cohort get 100 payments, and a stronger one that is told the cohort gets 1,000. Two controls divide a group by four, by redrawing the cohorts or by sending its phones to different backups, and the audit finds exactly that factor.
 
 The simulation drew its routes with a label that was not batched. It therefore missed the bound on the sum of the delays, and lost 0.3% of its slots to the earlier hand-off, until that figure showed it.
+
+After the cohorts, the shorter packets and the bounded delays, four of the design point's counts of payments were one checkpoint lower than before, and thirteen one or two higher. I repeated two of the four with 300 accounts, against commit 17eaafae. An entry that drops 5% names 48% of the
+payers of lists after 50 payments, and did 59%. One with a tenth of the exits names 55% after 7 under double loss, and did 49%; the standard error of that difference is 4 points. The other two had their old values in a run with other draws.

@@ -75,4 +75,6 @@ The last two rows are the price. `TestSellerOfALargeNetworkSeesAnArrivalWithinOn
 
 The relay is 170 B for each layer and its padding. With 24 validator processes, 6,000 phones that check every 30 s and 150 tx/s, 5 messages of answers came too late in the whole run, and the p50 of the payments was 8.3 s, against 8.8 s without the relay. That is one run each on a busy machine, so it shows only that nothing broke.
 
+In a capture of `scenarios/queries.toml`, the classifier has an AUC of 0.496 for checking or idle, and 0.487 for paying or idle, each with a standard error of at least 0.004. The p99 of its payments is 13.3 s.
+
 My first dealing put every query into a largest group, which let an exit rule out the others. A query now takes a random position.

@@ -161,7 +161,8 @@ func (g *guard) dealAnswers(slot uint32, items []*guardItem) message.GuardAnswer
 	dealt := message.GuardAnswers{Slot: slot, Assignments: make([]message.GuardAssignment, len(items)), Answers: make([][]byte, answerCount)}
 	// Some answers have one item more than others, so a query takes a random position and not a random answer.
 	for _, position := range g.dealer.Perm(len(queries) + len(others)) {
-		answerIndex, index := position%answerCount, 0
+		var index int
+		answerIndex := position % answerCount
 		if len(queries) > 0 && dealt.Answers[answerIndex] == nil {
 			index, queries = queries[0], queries[1:]
 			dealt.Answers[answerIndex] = items[index].answer
