@@ -28,7 +28,12 @@ Two mixes a layer and 12,500 phones an entry, which is half of `entry-load.toml`
 | 401; 496, with the hand-off at 1.15 s | 16 | 11.7; 16.8. In another run 5% of the frames were late, while the phones' process lagged by 0.45 s: 12.5; 23.7. |
 | 241; 368, with the hand-off at 1.15 s | 16 | 11.1; 16.0 |
 
-On separate machines, 20 mixes a layer with the same load on each and 10,000 payments a second had a p99 of 17.9 s.
+The whole of `entry-load.toml` at commit 4b4a346e, three times side by side on ten cores each of a quiet machine, had a **p99 of 15.93, 15.83 and 15.75 s**, a p50 of 10.7 s
+and a p99.9 of 23.1 to 23.5 s. Every record passed. The entries dropped 0.4 to 0.6% of the frames as late, ten times the limit for privacy, while a process of the phones lagged by 0.8 to 1 s.
+That lag is the likely cause, but I did not isolate it. Five runs of earlier commits on eight cores of the busy machine had lags of 0.7 to 1.6 s, 3% or more late frames, and a p99 of 23 to 83 s.
+
+On separate machines, 20 mixes a layer with the same load on each and 10,000 payments a second had a p99 of 17.9 s. A first run of `million.toml`, before the last two changes below, had 20.5 s:
+17.6 to 18.3 s in 11 of its 14 full slots, and 21.7 s in three whose frames ran into the next slot.
 
 | later change, alone | gain |
 |---|---|
