@@ -65,6 +65,14 @@ A lost frame costs about 0.15 s more than before, for 2% of the frames.
 The first version sent four requests. That is 200 B at the start of every halt, and the ping for an overdue frame follows anyway. So a ping now counts as a request, and
 only the phones of a busy entry, which do not ping, send the third and fourth.
 
+Over WebSocket the phone still acknowledges. I had assumed that TCP makes the acknowledgement useless, but TCP takes its RTT samples from it. One run of `tunnelload` a row, with 8,800 frames a link:
+
+| over WebSocket | late frames on 4G, 3G, 2G | MB an hour |
+|---|---|---|
+| 17eaafae | 1, 15, 70 | 0.72, 0.75, 0.81 |
+| without the acknowledgement | 7, 36, 139 | 0.48, 0.49, 0.54 |
+| **with it** | 1, 13, 68 | 0.53, 0.54, 0.58 |
+
 ## Frames that miss their slot
 
 Smaller shards leave closer together, so a burst of loss takes more of them. The audit's link model, with the production link:
@@ -124,6 +132,11 @@ Three limits were shares of a phone's usual bytes, while what they bound is hand
 | `TestHaltOfWholeValidatorsAddsAtMostATenthToPhoneData` | A tenth more: about 148 B a slot | A tenth more and 500 B once: 147 B a slot |
 
 `TestUplinkIsIdenticalForPayingAndIdlePhones` expects 30 datagrams in place of 40. The floods of three tests of requests have doubled with the rate that an entry serves.
+
+## The link observer
+
+`scenarios/audit.toml` at 7f87ae61, on a loaded machine: paying or idle has an AUC of 0.498 ± 0.003, and 0.492 to 0.506 during the three faults. An earlier run, at 6c497066, had 0.489, and 0.489 to 0.514.
+In the later run the phones' process stalled for about a second in one slot, in which half of them sent late.
 
 ## Missing headers
 
