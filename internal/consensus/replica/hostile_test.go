@@ -3,6 +3,7 @@ package replica
 import (
 	"encoding/binary"
 	"flag"
+	"math"
 	"math/rand/v2"
 	"runtime"
 	"testing"
@@ -112,7 +113,8 @@ func alterMessage(random *rand.Rand, message protocol.Message) {
 				func() { r.End = uint32(draw(1<<31 - 1)) }, func() { p.BlockBytes = draw(1 << 28) },
 				func() { p.Ranges = make([]protocol.Range, draw(protocol.MaxRangeCount)) },
 				func() { p.Exits = drawIDs() }, func() { p.Relays = drawIDs() }, func() { p.HalfRelays = drawIDs() },
-				func() { p.Paced = drawIDs() }, func() { p.RelayBitsPerSecond = int64(draw(1 << 40)) })
+				func() { p.Paced = drawIDs() },
+				func() { p.RelayBitsPerSecond = int64(draw(min(1<<40, math.MaxInt))) })
 		}
 	case *protocol.Proposal:
 		if len(m.Parts) > 0 {
