@@ -1,0 +1,108 @@
+package client
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/lab/knownissue"
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/merkle"
+)
+
+// sellerWorkload describes the slots in which account 1 watches a sale.
+type sellerWorkload struct {
+	// arrivalsPerSlot is repeated cyclically.
+	arrivalsPerSlot []int
+	// ownPaymentPeriod is the number of slots between the seller's own payments, or 0 for none.
+	ownPaymentPeriod int
+}
+
+// limitArrivals leaves the arrivals of seller the room that an item tree of depth 11 does, as with 500 payments a block.
+func (n *largeNetwork) limitArrivals(seller *testPhone) {
+	const imitatedDepth, actualDepth = 11, 5
+	padding := make([]byte, (imitatedDepth-actualDepth)*merkle.NodeSize)
+	n.Update(func() {
+		rewrite := n.RewriteAnswer
+		n.RewriteAnswer = func(request ledger.Request, answer []byte) []byte {
+			if !ledger.IsArrivals(answer) {
+				return rewrite(request, answer)
+			}
+			if short := n.State.AnswerBatch([]ledger.Request{request}, n.Network, len(answer)-len(padding))[0]; ledger.IsArrivals(short) {
+				return rewrite(request, append(short, padding...))
+			}
+			query := *request.Query
+			query.End.Height += 1 << 20 // Such a query gets a statement.
+			signed := query.Sign(n.network.genesis.ID(), seller.wallet.key)
+			return rewrite(request, n.State.AnswerBatch(n.State.DecodeRequests([][]byte{signed}), n.Network, len(answer))[0])
+		}
+	})
+}
+
+// measureSellerWaits returns, for each payment of 40 slots, the slots from its block until the seller lists it. A payment that is
+// not listed after 12 more slots of the workload counts with its age.
+func (n *largeNetwork) measureSellerWaits(workload sellerWorkload) (waits []int) {
+	const measuredSlots, totalSlots = 40, 52
+	seller, buyer := n.newPhone(1, lossless), n.connectPhone(0, lossless)
+	seller.config.HistoryLimit = 1000
+	seller.start().checkBalance()
+	n.limitArrivals(seller)
+	n.AdvanceToOffset(slotLength / 2)
+	isListed := map[uint64]bool{}
+	for slot := range totalSlots {
+		for range workload.arrivalsPerSlot[slot%len(workload.arrivalsPerSlot)] {
+			buyer.pay(buyer.NewKey(), newOutput(1, 1000))
+		}
+		if period := workload.ownPaymentPeriod; period > 0 && slot%period == 0 {
+			seller.pay(seller.NewKey(), newOutput(2, 1))
+		}
+		for range slotLength / time.Second {
+			if time.Sleep(time.Second); !seller.GetBalance().QueryPending {
+				n.Require(seller.RequestIncoming())
+			}
+		}
+		if account, _ := n.State.GetAccount(1); slot < measuredSlots {
+			waits = append(waits, make([]int, int(account.Received.Count)-len(waits))...)
+		}
+		for _, incoming := range seller.ListIncoming() {
+			isListed[incoming.Index] = true
+		}
+		for index := range waits {
+			if !isListed[uint64(index)] {
+				waits[index]++
+			}
+		}
+	}
+	return waits
+}
+
+func TestKnownIssueBusySellerWhoAlsoPaysFallsBehind(t *testing.T) {
+	runLargeNetwork(t, func(n *largeNetwork) {
+		var violation error
+		if wait := slices.Max(n.measureSellerWaits(sellerWorkload{[]int{6}, 3})); wait > 4 {
+			violation = fmt.Errorf("a payment is listed after %d slots, expected at most 4", wait)
+		}
+		knownissue.ExpectFailure(n.t, violation)
+	})
+}
+
+func TestKnownIssueSellerWaitsOver15SecondsAfterALostReply(t *testing.T) {
+	runLargeNetwork(t, func(n *largeNetwork) {
+		seller, buyer := n.connectPhone(1, lossless).checkBalance(), n.connectPhone(0, lossless)
+		watchUntil := func(isDone func() bool) time.Duration {
+			return n.WaitUntil("the seller's watch ends", recoveryTimeout, func() bool {
+				n.Require(seller.RequestIncoming())
+				return isDone()
+			})
+		}
+		n.loseAnswer(1, 0, ledger.IsArrivals)
+		buyer.pay("sale", newOutput(1, 5))
+		watchUntil(func() bool { return buyer.hasStatus("sale", StatusConfirmed) })
+		var violation error
+		if wait := watchUntil(func() bool { return len(seller.ListIncoming()) > 0 }); wait > 15*time.Second {
+			violation = fmt.Errorf("the payment is listed %v after its confirmation, expected at most 15s", wait)
+		}
+		knownissue.ExpectFailure(n.t, violation)
+	})
+}
