@@ -74,6 +74,17 @@ func (f *fixture) carryPayments(onionCount int) {
 	}
 }
 
+// addPayoutRow adds a payout row of amount 1 from the last payment's sender, and debits debitedAccount for it.
+func (f *fixture) addPayoutRow(debitedAccount uint32) {
+	payment, transaction := f.payments[len(f.payments)-1], f.ledger[len(f.ledger)-1]
+	payment.TransactionID, payment.Amount, payment.Status = new("payout"), 1, record.StatusConfirmed
+	transaction.ID, transaction.IsPayout = "payout", true
+	transaction.Outputs = []record.Output{{Recipient: payment.Recipient, Amount: 1, Outcome: record.StatusConfirmed}}
+	f.payments, f.ledger = append(f.payments, payment), append(f.ledger, transaction)
+	f.balances[debitedAccount]--
+	f.balances[payment.Recipient]++
+}
+
 func TestEachForgeryBreaksItsRule(t *testing.T) {
 	for _, test := range []struct {
 		name     string
@@ -99,6 +110,8 @@ func TestEachForgeryBreaksItsRule(t *testing.T) {
 		{"executed twice", func(f *fixture) { f.repeatRejected(*f.payments[f.findRejected()].TransactionID) }, []Rule{RuleDuplicate}},
 		{"signed and executed again", func(f *fixture) { f.repeatRejected("other") }, []Rule{RuleDuplicate}},
 		{"money moved without a transaction", func(f *fixture) { f.balances[0]++; f.balances[1]-- }, []Rule{RuleWrongBalance}},
+		{"payout from its source", func(f *fixture) { f.addPayoutRow(record.PayoutSource) }, nil},
+		{"payout from its field worker", func(f *fixture) { f.addPayoutRow(f.payments[len(f.payments)-1].Sender) }, []Rule{RuleWrongBalance}},
 		{"overdraft", func(f *fixture) {
 			index := f.findRejected()
 			f.payments[index].Status, f.ledger[index].Outputs[0].Outcome = record.StatusConfirmed, record.StatusConfirmed

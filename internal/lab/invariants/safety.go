@@ -109,12 +109,16 @@ func removeOutput(t *record.Transaction, p record.Payment, outcome record.Status
 func checkBalances(r *evidence, report *Report) {
 	balances := slices.Repeat([]uint64{r.scenario.Phones.InitialBalance}, len(r.Balances))
 	for _, t := range r.Ledger {
+		source := t.Sender
+		if t.IsPayout {
+			source = record.PayoutSource
+		}
 		for _, o := range t.Outputs {
-			isCovered := o.Amount <= balances[t.Sender]
+			isCovered := o.Amount <= balances[source]
 			if isCovered != (o.Outcome == record.StatusConfirmed) {
-				report.addViolationf(RuleWrongBalance, "transaction %s has the output %v at a balance of %d", t.ID, o, balances[t.Sender])
+				report.addViolationf(RuleWrongBalance, "transaction %s has the output %v at a balance of %d", t.ID, o, balances[source])
 			} else if isCovered {
-				balances[t.Sender] -= o.Amount
+				balances[source] -= o.Amount
 				balances[o.Recipient] += o.Amount
 			}
 		}
