@@ -35,7 +35,7 @@ func (o *balanceOracle) isParseError(edit func(ciphertext []byte) []byte) bool {
 }
 
 func TestCarrierLearnsNoBalanceFromEditedReplies(t *testing.T) {
-	runWithAccounts(t, smallAccountCount, func(n *testNetwork) {
+	runWithEachAccountCount(t, func(n *testNetwork) {
 		const spent, offset = 123_457, 1 + 1 + 1 + 32 // plaintext flags, account, sent count, sent accumulator
 		owner, carrier := n.openOfflinePhone(0), n.connectPhone(1, lossless)
 		owner.acceptReceipt(carrier.carry(owner.signCode("p", newOutput(7, spent), ""), StatusConfirmed, settleTimeout))

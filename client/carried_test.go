@@ -53,7 +53,7 @@ func (p *testPhone) acceptReceipt(carried Carried) Payment {
 }
 
 func TestSellerCarriesTheSaleOfAnOfflineBuyer(t *testing.T) {
-	runWithAccounts(t, smallAccountCount, func(n *testNetwork) {
+	runWithEachAccountCount(t, func(n *testNetwork) {
 		buyer, seller := n.openOfflinePhone(0), n.connectPhone(1, lossless)
 		sale, err := seller.NewSale(250)
 		n.Require(err)
@@ -71,7 +71,7 @@ func TestSellerCarriesTheSaleOfAnOfflineBuyer(t *testing.T) {
 		}
 		buyer.acceptReceipt(carried)
 		payment := buyer.start().acceptReceipt(carried)
-		if balance := buyer.GetBalance(); !balance.Known || balance.Amount != openingBalance-250 || buyer.socket != nil {
+		if balance := buyer.GetBalance(); balance.Known != selectByAccountCount(n, true, false) || balance.Known && balance.Amount != openingBalance-250 || buyer.socket != nil {
 			n.t.Errorf("the buyer's balance is %+v and its socket %v", balance, buyer.socket)
 		}
 		files, err := buyer.ExportReceipts(sale.ID)

@@ -78,7 +78,7 @@ func runWithUncarriedCode(t *testing.T, test func(second *testPhone, uncarried l
 		"phrase": func(n *testNetwork) *testPhone { return n.restoreFromPhrase(0) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			runWithAccounts(t, smallAccountCount, func(n *testNetwork) {
+			runWithEachAccountCount(t, func(n *testNetwork) {
 				first := n.openOfflinePhone(0)
 				for number := range 3 {
 					first.signCode(fmt.Sprint(number), newOutput(1, 9), "")
@@ -92,13 +92,21 @@ func runWithUncarriedCode(t *testing.T, test func(second *testPhone, uncarried l
 }
 
 func TestOlderCopyDoesNotRepeatAnOrderWithTheSequenceNumberOfAnUncarriedCode(t *testing.T) {
-	runWithOlderCopy(t, smallAccountCount, func(phone *testPhone) { phone.payAndConfirm("first", newOutput(2, 100)) }, func(phone *testPhone) {
+	for _, count := range []int{smallAccountCount, largeAccountCount} {
+		t.Run(fmt.Sprint(count, " accounts"), func(t *testing.T) { checkRepeatByAnOlderCopy(t, count) })
+	}
+}
+
+func checkRepeatByAnOlderCopy(t *testing.T, accountCount int) {
+	runWithOlderCopy(t, accountCount, func(phone *testPhone) { phone.payAndConfirm("first", newOutput(2, 100)) }, func(phone *testPhone) {
 		phone.pay("first", newOutput(2, 100))
 		payment, _ := phone.waitForStatus("first", StatusConfirmed, 2*slotLength)
 		if _, err := phone.ExportReceipts("first"); payment.Rows[0].Reason != ReasonAlreadyPaid || !errors.Is(err, ErrNoReceipt) {
 			phone.n.t.Errorf("the repeat is %+v and its receipt gives %v, expected ReasonAlreadyPaid and ErrNoReceipt", payment, err)
 		}
-		phone.expectBalance(openingBalance - 100)
+		if accountCount == smallAccountCount {
+			phone.expectBalance(openingBalance - 100)
+		}
 		phone.waitUntilReplaced()
 		phone.n.ExpectSpent(0, 100)
 	})
@@ -151,8 +159,8 @@ func TestOlderCopyDoesNotSendASaleThatALaterOnePaid(t *testing.T) {
 	})
 }
 
-func TestWalletRestoredFromItsPhrasePaysWithinFourSlots(t *testing.T) {
-	runWithAccounts(t, smallAccountCount, func(n *testNetwork) {
+func TestWalletRestoredFromItsPhrasePaysWithinFourOrFiveSlots(t *testing.T) {
+	runWithEachAccountCount(t, func(n *testNetwork) {
 		lost := n.connectPhone(0, lossless)
 		lost.payAndConfirm("rent", newOutput(2, 100))
 		for number := range 60 {
@@ -165,7 +173,7 @@ func TestWalletRestoredFromItsPhrasePaysWithinFourSlots(t *testing.T) {
 		restored.pay("rent", newOutput(2, 100))
 		restored.pay("next-rent", newOutput(2, 100))
 		restored.payWithNewKey("random", newOutput(2, 100))
-		restored.waitForStatus("random", StatusConfirmed, 4*slotLength)
+		restored.waitForStatus("random", StatusConfirmed, selectByAccountCount(n, 4*slotLength, 5*slotLength))
 		restored.waitForStatus("next-rent", StatusConfirmed, 0)
 		restored.waitForStatus("rent", StatusConfirmed, 0)
 		n.ExpectSpent(0, 360)
@@ -218,7 +226,7 @@ func TestCopyPaysAndCancelsInSessionsOfOnePacket(t *testing.T) {
 	runWithUncarriedCode(t, func(second *testPhone, uncarried ledger.Transaction) {
 		second.pay("rent", newOutput(2, 100))
 		second.start().requestCancel("rent")
-		second.restartUntil("the order is cancelled", 2, func() bool { return second.hasStatus("rent", StatusCancelled) })
+		second.restartUntil("the order is cancelled", selectByAccountCount(second.n, 2, 3), func() bool { return second.hasStatus("rent", StatusCancelled) })
 		second.n.execute(uncarried)
 		second.n.ExpectSpent(0, 0)
 	})

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/bilvana/mixledger/internal/chain"
@@ -64,4 +65,22 @@ func runWithAccounts(t *testing.T, accountCount int, test func(n *testNetwork)) 
 		n.Require(err)
 		test(&testNetwork{n, t, network})
 	})
+}
+
+// runWithEachAccountCount calls test with smallAccountCount and with largeAccountCount accounts.
+func runWithEachAccountCount(t *testing.T, test func(n *testNetwork)) {
+	t.Parallel()
+	for _, count := range []int{smallAccountCount, largeAccountCount} {
+		t.Run(fmt.Sprint(count, " accounts"), func(t *testing.T) { runWithAccounts(t, count, test) })
+	}
+}
+
+// selectByAccountCount returns small in a network of smallAccountCount accounts, and otherwise large.
+func selectByAccountCount[T any](n *testNetwork, small, large T) T {
+	var count uint32
+	n.Update(func() { count = n.State.GetSummary().AccountCount })
+	if count == smallAccountCount {
+		return small
+	}
+	return large
 }

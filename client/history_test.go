@@ -66,8 +66,9 @@ func payListOf250Rows(t *testing.T, isRepeat bool, slotCount time.Duration) {
 }
 
 func TestIncomingPaymentsHaveTheirBlocksTimes(t *testing.T) {
-	runWithAccounts(t, smallAccountCount, func(n *testNetwork) {
-		payer, online := n.connectPhone(0, lossless), n.connectPhone(1, lossless)
+	runWithEachAccountCount(t, func(n *testNetwork) {
+		time.Sleep(2 * slotLength) // The balance is from a block after genesis.
+		payer, online := n.connectPhone(0, lossless).checkBalance(), n.connectPhone(1, lossless)
 		payer.pay("p", newOutput(1, 5), newOutput(2, 5))
 		payer.waitForStatus("p", StatusConfirmed, settleTimeout)
 		paidAt := payer.GetBalance().Time

@@ -17,7 +17,7 @@ const settleTimeout = 55 * time.Second
 
 // useShortDelays makes a missed block or reply frame practically impossible, for tests that count slots.
 func TestPaymentIsConfirmedWithinOneSlotAndThePipeline(t *testing.T) {
-	runWithAccounts(t, smallAccountCount, func(n *testNetwork) {
+	runWithEachAccountCount(t, func(n *testNetwork) {
 		phone := n.connectPhone(0, lossless)
 		time.Sleep(2 * slotLength)
 		n.AdvanceToOffset(0)
@@ -36,7 +36,9 @@ func TestPaymentIsConfirmedWithinOneSlotAndThePipeline(t *testing.T) {
 		if executed := n.ListExecuted(0); len(executed) != 1 || executed[0].ID.String() != payment.Rows[0].TransactionID {
 			n.t.Errorf("ledger has %v, the phone reports %v", executed, payment)
 		}
-		if balance := phone.GetBalance(); !balance.Known || balance.Amount != openingBalance-250 || balance.AccountCount != smallAccountCount {
+		// Only a proof of one part brings the balance to a wallet that has never checked it.
+		if balance := phone.GetBalance(); balance.Known != selectByAccountCount(n, true, false) ||
+			balance.Known && (balance.Amount != openingBalance-250 || balance.AccountCount != smallAccountCount) {
 			n.t.Errorf("balance is %+v", balance)
 		}
 	})

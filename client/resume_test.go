@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -20,7 +21,7 @@ func (p *testPhone) executeUninferableCodes(codeCount int) {
 
 func TestHistoryScanResumesAcrossSessionsOf30Seconds(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-		const codeCount, maxSessionCount = 60, 20
+		const codeCount, maxSessionCount = 60, 17
 		phone := n.openOfflinePhone(0)
 		phone.config.HistoryLimit = 2 * codeCount
 		phone.executeUninferableCodes(codeCount)
@@ -108,14 +109,15 @@ func TestQueuedPaymentConfirmsInOneSessionOfOnePacket(t *testing.T) {
 }
 
 func TestRowsThatAReplyUnblocksLeaveTwoPacketsAfterTheQuery(t *testing.T) {
-	runWithAccounts(t, smallAccountCount, func(n *testNetwork) {
+	runWithEachAccountCount(t, func(n *testNetwork) {
 		time.Sleep(2 * slotLength)
 		phone := n.restoreFromPhrase(0)
 		phone.pay("queued", newOutput(1, 5))
 		phone.waitForStatus("queued", StatusConfirmed, settleTimeout)
+		queryCount := selectByAccountCount(n, 2, 3)
 		n.Update(func() {
-			if len(n.Requests) != 3 || n.Requests[0].Query == nil || n.Requests[1].Query == nil || n.Requests[2].Query != nil {
-				n.t.Errorf("requests are %+v, expected two queries and a submission", n.Requests)
+			if len(n.Requests) != queryCount+1 || slices.IndexFunc(n.Requests, func(r ledger.Request) bool { return r.Query == nil }) != queryCount {
+				n.t.Errorf("requests are %+v, expected %d queries and a submission", n.Requests, queryCount)
 			}
 		})
 	})
@@ -134,7 +136,7 @@ func TestOldRejectionIsProvenInSessionsOfOnePacket(t *testing.T) {
 			n.execute(phone.listSigned()[2+number])
 		}
 		phone.start().sendDirectly("rejected") // An earlier call would be followed by an outage.
-		phone.restartUntil("the rejection is proven", 16, func() bool { return phone.hasStatus("rejected", StatusRejected) })
+		phone.restartUntil("the rejection is proven", 14, func() bool { return phone.hasStatus("rejected", StatusRejected) })
 	})
 }
 
@@ -163,7 +165,7 @@ func TestCarrierPagesBackInSessionsOfOnePacket(t *testing.T) {
 		n.Require(err)
 		n.execute(buyer.listSigned()...)
 		n.executeCancels(0, 1, 40)
-		carrier.restartUntil("the code is confirmed", 9, func() bool { return carrier.isCarriedConfirmed(carried.ID) })
+		carrier.restartUntil("the code is confirmed", 7, func() bool { return carrier.isCarriedConfirmed(carried.ID) })
 		buyer.acceptReceipt(carrier.carry(buyer.signCode("p", newOutput(1, 5), ""), StatusConfirmed, 0))
 		records, _ := carrier.config.Store.Load()
 		for key := range records {

@@ -39,11 +39,11 @@ func (n *testNetwork) countRequests() (count int) {
 	return count
 }
 
-func TestRestoredWalletBuysWithinThreeSlotsWhateverItsHistory(t *testing.T) {
+func TestRestoredWalletBuysWithinThreeOrFourSlotsWhateverItsHistory(t *testing.T) {
 	for _, entryCount := range []int{0, 60, 1000} {
 		for _, origin := range []string{"phrase", "new key"} {
 			t.Run(fmt.Sprint(entryCount, " entries, ", origin), func(t *testing.T) {
-				runWithAccounts(t, smallAccountCount, func(n *testNetwork) {
+				runWithEachAccountCount(t, func(n *testNetwork) {
 					seller := n.connectPhone(1, lossless)
 					n.addEntries(entryCount)
 					n.dropPageAnswers()
@@ -55,7 +55,7 @@ func TestRestoredWalletBuysWithinThreeSlotsWhateverItsHistory(t *testing.T) {
 					phone := buyer()
 					sale, err := seller.NewSale(5)
 					n.Require(err)
-					n.WaitUntil("the sale is paid", 3*slotLength, func() bool {
+					n.WaitUntil("the sale is paid", selectByAccountCount(n, 3*slotLength, 4*slotLength), func() bool {
 						payment, err := phone.signSale(sale)
 						if errors.Is(err, ErrNotSynchronized) {
 							return false
@@ -89,7 +89,7 @@ func TestRestoredWalletBuysAfterOneCarriedCodeWhateverItsHistory(t *testing.T) {
 }
 
 func TestReplacedPhoneSaysSoAndStops(t *testing.T) {
-	runWithAccounts(t, smallAccountCount, func(n *testNetwork) {
+	runWithEachAccountCount(t, func(n *testNetwork) {
 		lost, seller := n.connectPhone(0, lossless), n.connectPhone(1, lossless)
 		code := lost.signCode("code", newOutput(1, 9), "")
 		lost.pay("executed", newOutput(2, 100))
@@ -100,7 +100,7 @@ func TestReplacedPhoneSaysSoAndStops(t *testing.T) {
 
 		restored := n.restoreFromPhrase(0)
 		n.Require(restored.TakeOver())
-		n.WaitUntil("the takeover", 4*slotLength, func() bool { return !restored.GetHealth().IsTakingOver })
+		n.WaitUntil("the takeover", selectByAccountCount(n, 4*slotLength, 5*slotLength), func() bool { return !restored.GetHealth().IsTakingOver })
 		n.Require(restored.Close())
 		seller.carry(code, StatusCancelled, recoveryTimeout)
 

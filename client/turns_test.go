@@ -51,14 +51,19 @@ func TestInvalidCodesDelayNothingByMoreThanAFewSlots(t *testing.T) {
 }
 
 func TestInvalidCodesDoNotKeepTheirAccountsValidCodeFromSessionsOfOnePacket(t *testing.T) {
-	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-		seller := n.openOfflinePhone(1)
-		seller.carryInvalidCodes(0, 4) // One more than a packet holds.
-		carried, err := seller.Carry(n.openOfflinePhone(0).signLaterCode(4))
-		n.Require(err)
-		time.Sleep(2 * time.Minute)
-		seller.restartUntil("the code is confirmed", 6, func() bool { return seller.isCarriedConfirmed(carried.ID) })
-	})
+	// A packet holds three codes.
+	for codeCount, maxSessionCount := range map[int]int{4: 6, 6: 9} {
+		t.Run(fmt.Sprint(codeCount, " codes"), func(t *testing.T) {
+			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+				seller := n.openOfflinePhone(1)
+				seller.carryInvalidCodes(0, codeCount)
+				carried, err := seller.Carry(n.openOfflinePhone(0).signLaterCode(codeCount))
+				n.Require(err)
+				time.Sleep(2 * time.Minute)
+				seller.restartUntil("the code is confirmed", maxSessionCount, func() bool { return seller.isCarriedConfirmed(carried.ID) })
+			})
+		})
+	}
 }
 
 func TestOwnPaymentWaitsForTwoOfManyCodes(t *testing.T) {
@@ -86,7 +91,7 @@ func TestExpiredCodeIsProvenVoid(t *testing.T) {
 				time.Sleep(20 * slotLength)
 				code := buyer.signLaterCode(0)
 				n.executeCancels(0, sequence+ledger.WindowSize, 1)
-				carried := n.connectPhone(1, lossless).carry(code, StatusCancelled, 30*slotLength)
+				carried := n.connectPhone(1, lossless).carry(code, StatusCancelled, 25*slotLength)
 				if carried.Reason != ReasonCodeVoid || carried.Sequence != sequence {
 					n.t.Errorf("the code is %+v, expected a void one with sequence number %d", carried, sequence)
 				}
@@ -97,7 +102,7 @@ func TestExpiredCodeIsProvenVoid(t *testing.T) {
 
 func TestPagesOfAnOldCodeEndItsBackoff(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-		const laterCount, entriesPerPage = 240, 6
+		const laterCount, entriesPerPage = 240, 7
 		buyer := n.openOfflinePhone(0)
 		code := buyer.signLaterCode(0)
 		n.execute(buyer.listSigned()...)
