@@ -9,7 +9,8 @@ forward_port 50 5 7405
 forward_port 50 6 7406
 MASQUERADE_FLAGS=fully-random add_home_router 70 7
 MASQUERADE_FLAGS=fully-random add_home_router 80 8
-create_network 10.201.{1,2,3,40}.2:7400 10.201.50.2:{7405,7406} 10.201.{70,80}.2:7400 10.201.9.3:7400
+# v9 never answers, so the chain starts only if the others are up before the first slot ends.
+START_DELAY_SECONDS=20 create_network 10.201.{1,2,3,40}.2:7400 10.201.50.2:{7405,7406} 10.201.{70,80}.2:7400 10.201.9.3:7400
 for index in 1 2 3 5 6 9; do start_validator $index; done
 wait_until 60 has_status 1 'Unreachable *v4, v7, v8, v9 ' || report_failure "v1 does not reach exactly the others: $(get_status 1)"
 forward_port 40 4 7400
