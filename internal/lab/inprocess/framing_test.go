@@ -42,23 +42,35 @@ func TestLessThanAThirdCannotRemoveAValidatorByWithholdingFromIt(t *testing.T) {
 }
 
 // Four of 7 validators, with 32% of the stake, relay more shards than a stripe can spare. One after the other, they
-// release what they withheld from an entry, which postpones its download.
+// release what they withheld from an entry, which postpones its download. The honest ones repair its stripes in time,
+// unless every validator's shards are delayed until T+3.5s.
 func TestEntryWhoseShardsAreWithheldIsNotExcluded(t *testing.T) {
 	faultyIndexes := []int{2, 4, 5, 6}
 	stakes := []uint64{7, 7, 2, 3, 2, 2, 2}
-	for name, spacing := range map[string]time.Duration{"control": 0, "withheld": 1100 * time.Millisecond} {
+	for name, c := range map[string]struct {
+		spacing       time.Duration
+		delaysRepairs bool
+	}{"control": {}, "withheld": {1100 * time.Millisecond, false}, "withheld with late repairs": {1100 * time.Millisecond, true}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			runStoppedWithStakes(t, stakes, chain.GetDefaultParameters(""), func(t *testing.T, n *Network) {
 				n.startAllValidators()
 				faults := make(map[int]linkFault)
-				for rank, index := range faultyIndexes {
-					faults[index] = func(isInbound bool, datagram udp.Datagram) (time.Duration, bool) {
-						if isInbound || datagram.Address != n.getAddress(entryIndex) ||
-							len(datagram.Data) <= maxHeartbeatSize || n.getSlotOffset() > 2*time.Second {
-							return 0, false
+				isForEntry := func(isInbound bool, datagram udp.Datagram) bool {
+					return !isInbound && datagram.Address == n.getAddress(entryIndex) && len(datagram.Data) > maxHeartbeatSize
+				}
+				for _, index := range []int{0, 1, 2, 4, 5, 6} {
+					rank := slices.Index(faultyIndexes, index) + 1
+					faults[index] = func(isInbound bool, datagram udp.Datagram) (delay time.Duration, _ bool) {
+						if offset := n.getSlotOffset(); isForEntry(isInbound, datagram) {
+							if offset <= 2*time.Second {
+								delay = time.Duration(rank) * c.spacing
+							}
+							if c.delaysRepairs {
+								delay = max(delay, 3500*time.Millisecond-offset)
+							}
 						}
-						return time.Duration(rank+1) * spacing, false
+						return delay, false
 					}
 				}
 				setActive := n.setLinkFaults(faults)
@@ -69,8 +81,8 @@ func TestEntryWhoseShardsAreWithheldIsNotExcluded(t *testing.T) {
 				result := n.measurePayments(phones, *slotCount)
 				lateCount := <-lateCounts
 				t.Logf("%d late blocks; %v", lateCount, result)
-				if (lateCount >= 2) != (spacing > 0) {
-					t.Errorf("%d late blocks, expected at least two if and only if shards are withheld", lateCount)
+				if (lateCount >= 2) != c.delaysRepairs {
+					t.Errorf("%d late blocks, expected at least two if and only if the repairs are late", lateCount)
 				}
 				setActive(false)
 				n.sleepUntilSlot(1) // Delivers the delayed datagrams.
