@@ -86,7 +86,7 @@ func (w *wallet) handleWholeAnswer(sent *sentRequest, data []byte) error {
 		return w.handleCarriedAnswer(sent, data)
 	case len(sent.transactions) > 0:
 		return w.handleConfirmation(sent, data)
-	case ledger.IsArrivals(data):
+	case ledger.IsArrivals(data) || ledger.IsBacklog(data):
 		return w.handleArrivals(sent, data)
 	}
 	return w.handleQueryAnswer(sent, data)
@@ -313,10 +313,11 @@ func (w *wallet) applyStatement(packet uint64, header certifiedHeader, statement
 	if statement.ViewKey == w.viewKey {
 		account.ViewKeyHeight = max(account.ViewKeyHeight, statement.Height)
 	}
+	slot := header.proof.Header.Slot
 	if statement.Sent.Count < w.book.ProvenCount || statement.Height < account.Balance.Height {
+		w.applyOutdatedStatement(packet, statement, slot)
 		return
 	}
-	slot := header.proof.Header.Slot
 	w.clock.addAnchor(clockAnchor{statement.Height, slot})
 	account.Balance = Balance{
 		Known: true, AccountCount: statement.AccountCount,

@@ -3,11 +3,8 @@ package client
 import (
 	"cmp"
 	"encoding/hex"
-	"fmt"
 	"slices"
-	"time"
 
-	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 )
@@ -132,101 +129,6 @@ func (w *wallet) moveIncomingCursor(cursor pageCursor, maxHeight uint64) {
 	}
 }
 
-// handleArrivals processes an answer that proves the incoming payments after those that the query names.
-func (w *wallet) handleArrivals(sent *sentRequest, data []byte) error {
-	if sent.query == nil || sent.query.Kind != ledger.QueryArrivals {
-		return fmt.Errorf("%w: the request asked for no arrivals", ErrInvalidProof)
-	}
-	latest, _ := w.link.GetLatestHeader()
-	start := ledger.Checkpoint{Count: sent.query.End.Count, Accumulator: sent.query.End.Accumulator}
-	arrivals, err := ledger.DecodeArrivals(data, start, latest.Height)
-	if err != nil {
-		return err
-	}
-	return w.awaitHeader(sent.packet, arrivals.Height, func(header certifiedHeader) error {
-		if !arrivals.Verify(header.proof.Header.AccountRoot, w.book.Number) {
-			w.distrustIncomingEnd(start)
-			return errWrongRoot
-		}
-		return w.applyArrivals(sent.packet, header, arrivals)
-	})
-}
-
-// distrustIncomingEnd makes the next reading start from a statement. After a fork no arrivals extend what the wallet has read.
-func (w *wallet) distrustIncomingEnd(end ledger.Checkpoint) {
-	if end.Accumulator == w.account.IncomingAccumulator {
-		w.stageAccount()
-		w.account.IncomingAccumulator = chain.Hash{}
-	}
-}
-
-// applyArrivals reads verified arrivals as if a statement and its page had proven them.
-func (w *wallet) applyArrivals(packet uint64, header certifiedHeader, arrivals *ledger.Arrivals) error {
-	entries, end := arrivals.Page.Received, arrivals.Page.ComputeEnd()
-	end.Height = entries[len(entries)-1].Height
-	if err := w.holdHistories(header, nil, &end, nil); err != nil || w.queries.incomingCursor != nil || end.Count <= w.account.IncomingCount {
-		return err
-	}
-	state, networkTime := &w.queries, w.config.Network.genesis.GetSlotStart(header.proof.Header.Slot)
-	incomingFrom, isCredited := state.incomingFrom, w.creditArrivals(arrivals, networkTime)
-	w.clock.addAnchor(clockAnchor{arrivals.Height, header.proof.Header.Slot})
-	if w.startSearch(end, arrivals.Height); w.failure != nil {
-		return w.failure
-	}
-	state.isBehind = arrivals.IsSuperseded
-	w.startIncomingReading(packet, end, arrivals.Height, networkTime)
-	w.applyReceivedPage(packet, &arrivals.Page)
-	// A seller who is paid in every block gets no statement unless it asks for one.
-	isAnswer := isCredited && !state.needsStatement
-	if state.needsStatement {
-		state.uncreditedCount = maxUncredited
-	} else if !isAnswer && state.balanceFrom != 0 {
-		state.uncreditedCount++
-	}
-	if !isAnswer || state.isBehind || packet < incomingFrom {
-		state.incomingFrom = incomingFrom
-	} else {
-		state.balanceFrom, state.uncreditedCount = 0, 0
-	}
-	return w.failure
-}
-
-// noteBacklog takes the statement in an answer to an own query, verified or not, and whole or not.
-func (w *wallet) noteBacklog(sent *sentRequest, data []byte) {
-	if sent.query == nil || sent.query.Kind != ledger.QueryArrivals && sent.query.Kind != ledger.QueryReceived {
-		return
-	}
-	if answer, err := ledger.OpenAnswerWithViewKey(w.key, w.viewKey, data); err == nil && answer.Statement != nil {
-		w.queries.isBehind = answer.Statement.Received.Count > w.account.IncomingCount
-	}
-}
-
-// maxStatementAge is the number of blocks after a statement for which arrivals alone keep the balance current.
-const maxStatementAge = 60
-
-// creditArrivals advances the balance to the height of arrivals, and reports whether it is then known at that height or later.
-func (w *wallet) creditArrivals(arrivals *ledger.Arrivals, networkTime time.Time) bool {
-	balance := &w.account.Balance
-	// Arrivals prove nothing of the sent history, in which a carried code or another wallet may have paid.
-	mayLackPayment := w.book.CountOpenCodes() > 0 || arrivals.Height > w.account.ViewKeyHeight+maxStatementAge
-	if !balance.Known || mayLackPayment || balance.Height < w.account.IncomingHeight {
-		return false
-	}
-	for _, entry := range arrivals.Page.Received {
-		switch {
-		case entry.Height <= balance.Height:
-		case entry.Sender == ledger.RedemptionAccount || entry.Sender == ledger.ReversalAccount:
-			balance.subtract(entry.Amount)
-		default:
-			balance.Amount += entry.Amount
-		}
-	}
-	if w.stageAccount(); arrivals.Height > balance.Height {
-		balance.Height, balance.Time = arrivals.Height, networkTime
-	}
-	return balance.Known
-}
-
 // applyReceivedPage consumes a page that continues the cursor. Any other page is a repeat or a forgery, and is ignored.
 func (w *wallet) applyReceivedPage(packet uint64, page *ledger.Page) {
 	if w.advanceSearches(page); w.failure != nil {
@@ -261,7 +163,12 @@ func (w *wallet) applyReceivedPage(packet uint64, page *ledger.Page) {
 	w.incoming = slices.CompactFunc(w.incoming, func(a, b IncomingPayment) bool { return a.Index == b.Index })
 	w.pruneIncoming()
 	w.stage(incomingKey, encodeRecord(w.incoming))
+	isGapClosed, isCredited := w.extendArrivals(page)
 	w.moveIncomingCursor(pageCursor{end: page.Start, packet: cmp.Or(packet, w.packets.last)}, page.Received[0].Height)
+	if reading := w.queries.arrivals; reading != nil && (isGapClosed || w.queries.incomingCursor == nil) {
+		w.endArrivals(reading, isCredited)
+	}
+	w.applyBacklog(packet)
 }
 
 func classifyReceived(entry ledger.ReceivedEntry) (kind IncomingKind, sender Account) {

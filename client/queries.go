@@ -37,6 +37,10 @@ type queryState struct {
 	incomingEnd    ledger.Checkpoint
 	incomingHeight uint64
 	incomingTime   time.Time
+	// arrivals is set if they, and no statement, have fixed incomingEnd, until the reading has all their predecessors.
+	arrivals *arrivalsReading
+	// backlog is the latest unverified page of a ledger.DecodeBacklog.
+	backlog ledger.Page
 	// isRequestedByCode is set from RequestIncomingByCode until the reading ends.
 	isRequestedByCode bool
 	// needsStatement is set by RequestBalance, which arrivals do not answer.
@@ -44,8 +48,8 @@ type queryState struct {
 	// uncreditedCount counts the arrivals that have not answered balanceFrom. From maxUncredited on, the query asks for a
 	// statement alone. Arrivals then continue the reading, which is faster than pages.
 	uncreditedCount int
-	// isBehind is set while the last answer has shown unread incoming payments. Their queries are then urgent, since the
-	// backlog grows while they wait.
+	// isBehind is set from an answer that shows a new incoming payment until a statement shows none. Their queries are then
+	// urgent, since the backlog grows while they wait.
 	isBehind bool
 	// arrivalsHeight dates the ledger.QueryArrivals for incomingFrom.
 	arrivalsHeight uint64
@@ -304,12 +308,30 @@ func (w *wallet) advanceQueries(packet uint64, statement *ledger.Statement, netw
 	}
 }
 
+// applyOutdatedStatement takes a statement of slot whose balance the wallet cannot adopt, as when an own payment has executed
+// between its two parts. Its received checkpoint still holds, and arrivals must not wait for another statement.
+func (w *wallet) applyOutdatedStatement(packet uint64, statement *ledger.Statement, slot uint64) {
+	state := &w.queries
+	if packet = w.parts.getAskedPacket(packet); packet == 0 || state.incomingFrom == 0 || packet < state.incomingFrom {
+		return
+	}
+	if state.uncreditedCount >= maxUncredited {
+		state.uncreditedCount = 0
+	} else if state.incomingCursor == nil && statement.Height >= w.account.IncomingHeight && statement.Received.Count > w.account.IncomingCount {
+		w.clock.addAnchor(clockAnchor{statement.Height, slot})
+		if w.startSearch(statement.Received, statement.Height); w.failure == nil {
+			state.nextIncomingFrom = w.packets.last + 1 // The balance is still due.
+			w.startIncomingReading(packet, statement.Received, statement.Height, w.config.Network.genesis.GetSlotStart(slot))
+		}
+	}
+}
+
 // startIncomingReading follows the proof, in the answer to packet, that the received history ends at end after the block at height.
 func (w *wallet) startIncomingReading(packet uint64, end ledger.Checkpoint, height uint64, networkTime time.Time) {
 	state := &w.queries
 	if packet >= state.nextIncomingFrom {
 		state.nextIncomingFrom = 0
 	}
-	state.incomingEnd, state.incomingHeight, state.incomingTime = end, height, networkTime
+	state.incomingEnd, state.incomingHeight, state.incomingTime, state.arrivals = end, height, networkTime, nil
 	w.moveIncomingCursor(pageCursor{end: end, packet: min(packet, w.packets.last)}, end.Height)
 }

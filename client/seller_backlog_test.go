@@ -29,7 +29,7 @@ func (n *largeNetwork) limitArrivals(seller *testPhone) {
 			if !ledger.IsArrivals(answer) {
 				return rewrite(request, answer)
 			}
-			if short := n.State.AnswerBatch([]ledger.Request{request}, n.Network, len(answer)-len(padding))[0]; ledger.IsArrivals(short) {
+			if short := n.State.AnswerBatch([]ledger.Request{request}, n.Network, len(answer)-len(padding))[0]; ledger.IsArrivals(short) || ledger.IsBacklog(short) {
 				return rewrite(request, append(short, padding...))
 			}
 			query := *request.Query
@@ -77,6 +77,100 @@ func (n *largeNetwork) measureSellerWaits(workload sellerWorkload) (waits []int)
 	return waits
 }
 
+func TestBusySellerWhoAlsoPaysKeepsUp(t *testing.T) {
+	for _, test := range []struct {
+		workload sellerWorkload
+		maxWait  int
+	}{{sellerWorkload{[]int{1, 5, 2, 0, 6, 3, 4}, 3}, 3}, {sellerWorkload{[]int{5}, 3}, 5}, {sellerWorkload{[]int{7}, 0}, 2}} {
+		t.Run(fmt.Sprint(test.workload), func(t *testing.T) {
+			runLargeNetwork(t, func(n *largeNetwork) {
+				if wait := slices.Max(n.measureSellerWaits(test.workload)); wait > test.maxWait {
+					n.t.Errorf("a payment is listed after %d slots, expected at most %d", wait, test.maxWait)
+				}
+			})
+		})
+	}
+}
+
+// Each own payment executes between the two parts of a statement, whose balance is then outdated.
+func TestSellerWithoutABalanceWhoPaysInEveryOtherSlotKeepsUp(t *testing.T) {
+	runLargeNetwork(t, func(n *largeNetwork) {
+		seller := n.connectPhone(21, lossless) // runLargeNetwork pays that account in every slot.
+		n.loseAnswer(21, 0, matchAnyAnswer)
+		n.AdvanceToOffset(slotLength / 2)
+		var lags []int
+		for slot := range 40 {
+			if slot%2 == 1 {
+				seller.pay(seller.NewKey(), newOutput(2, 1))
+			}
+			n.Require(seller.RequestIncoming())
+			time.Sleep(slotLength)
+			account, _ := n.State.GetAccount(21)
+			lags = append(lags, int(account.Received.Count-readWallet(seller, func(w *wallet) uint64 { return w.account.IncomingCount })))
+		}
+		if slices.Max(lags[10:]) > 8 || slices.Max(lags[30:]) > 2 {
+			n.t.Errorf("the seller is behind by %v slots, expected at most 8, and 2 in the end", lags)
+		}
+	})
+}
+
+func TestSellerReadsTheNewestOfABacklogFirstAndCreditsEachOnce(t *testing.T) {
+	const paymentCount = 20
+	for name, test := range map[string]struct {
+		// rewriteBacklog changes the answer with the oldest entries.
+		rewriteBacklog func(answer []byte) []byte
+		expectedSlots  int
+	}{
+		"intact": {func(answer []byte) []byte { return answer }, 2},
+		"lost":   {func([]byte) []byte { return nil }, 3},
+		"forged": {func(answer []byte) []byte {
+			page, _ := ledger.DecodeBacklog(answer, ledger.Checkpoint{})
+			page.Received[0].Amount++
+			return ledger.EncodeBacklog(page.Received, len(answer))
+		}, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runLargeNetwork(t, func(n *largeNetwork) {
+				seller, buyer := n.connectPhone(1, lossless).checkBalance(), n.connectPhone(0, lossless)
+				seller.readIncoming()
+				n.limitArrivals(seller)
+				n.Update(func() {
+					rewrite := n.RewriteAnswer
+					n.RewriteAnswer = func(request ledger.Request, answer []byte) []byte {
+						if answer = rewrite(request, answer); ledger.IsBacklog(answer) {
+							return test.rewriteBacklog(answer)
+						}
+						return answer
+					}
+				})
+				n.AdvanceToOffset(slotLength / 2)
+				for index := range paymentCount {
+					if buyer.pay(buyer.NewKey(), newOutput(1, 1000)); index%5 == 4 {
+						time.Sleep(slotLength)
+					}
+				}
+				start := func() {
+					n.Require(seller.RequestIncoming())
+					time.Sleep(slotLength * 19 / 10)
+					if listed := seller.ListIncoming(); len(listed) == 0 || len(listed) == paymentCount || listed[0].Index != paymentCount-1 {
+						n.t.Errorf("the first answer lists %+v, expected only the newest payments", listed)
+					}
+					seller.expectBalance(openingBalance)
+				}
+				if count := n.countSlots(start, func() bool { return !seller.GetBalance().QueryPending }); count != test.expectedSlots {
+					n.t.Errorf("the reading took %d slots, expected %d", count, test.expectedSlots)
+				}
+				time.Sleep(3 * slotLength) // The answers to repeated queries must change nothing.
+				seller.expectBalance(openingBalance + 1000*paymentCount)
+				if listed := seller.ListIncoming(); len(listed) != paymentCount || listed[paymentCount-1].Amount != 1000 {
+					n.t.Errorf("the seller lists %+v, expected %d payments of 1000", listed, paymentCount)
+				}
+			})
+		})
+	}
+}
+
+// The wallet asks for no newer payment while it reads the pages of a gap.
 func TestKnownIssueBusySellerWhoAlsoPaysFallsBehind(t *testing.T) {
 	runLargeNetwork(t, func(n *largeNetwork) {
 		var violation error

@@ -24,6 +24,7 @@ const (
 	// These two are whole first bytes.
 	answerSecondPart
 	answerArrivals = answerSecondPart + 1
+	answerBacklog  = answerSecondPart + 8
 
 	// answerIsLong marks the first part of an answer to a query whose second part continues its ciphertext.
 	answerIsLong = answerHasProof

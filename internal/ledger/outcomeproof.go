@@ -93,7 +93,7 @@ const (
 	itemHasAccumulator
 )
 
-const arrivalsAreSuperseded = 2
+const arrivalsAreSuperseded, arrivalsHaveStart = 2, 4
 
 // entryEscape precedes an entry in the form of a Page. Any other first byte is 1 + 2 * the index of a known
 // transaction, plus 1 if a summary follows. Zero ends the entries.
@@ -230,15 +230,21 @@ func (c *Confirmation) CompletePage(page Page) {
 type Arrivals struct {
 	Height uint64
 	Path   merkle.ItemPath
-	// Page starts at Query.End. Its Start is not sent.
+	// Page starts at Query.End, which is not sent, unless HasStart is set.
 	Page Page
+	// HasStart is set if Page holds only the newest of the entries after Query.End.
+	HasStart bool
 	// IsSuperseded is the exit's word that later blocks have further entries, for which there is no room.
 	IsSuperseded bool
 }
 
 // AppendTo appends the binary form, which is not self-delimiting. An entry has 1 + its age in blocks in place of its height.
 func (a *Arrivals) AppendTo(buffer []byte) []byte {
-	buffer = a.Path.AppendTo(append(buffer, setFlag(answerArrivals, arrivalsAreSuperseded, a.IsSuperseded), byte(a.Height)))
+	kind := setFlag(setFlag(answerArrivals, arrivalsAreSuperseded, a.IsSuperseded), arrivalsHaveStart, a.HasStart)
+	buffer = a.Path.AppendTo(append(buffer, kind, byte(a.Height)))
+	if start := &a.Page.Start; a.HasStart {
+		buffer = append(binary.AppendUvarint(binary.AppendUvarint(buffer, start.Count), a.Height-start.Height), start.Accumulator[:]...)
+	}
 	for _, entry := range a.Page.Received {
 		entry.Height = 1 + a.Height - entry.Height
 		buffer = entry.AppendTo(buffer)
@@ -248,7 +254,7 @@ func (a *Arrivals) AppendTo(buffer []byte) []byte {
 
 // IsArrivals reports whether answer claims to be an Arrivals.
 func IsArrivals(answer []byte) bool {
-	return len(answer) > 0 && answer[0]&^arrivalsAreSuperseded == answerArrivals
+	return len(answer) > 0 && answer[0]&^(arrivalsAreSuperseded|arrivalsHaveStart) == answerArrivals
 }
 
 // DecodeArrivals inverts AppendTo, for a query that named start and a height within 127 of nearHeight. The result aliases data.
@@ -258,8 +264,14 @@ func DecodeArrivals(data []byte, start Checkpoint, nearHeight uint64) (*Arrivals
 	if !IsArrivals(data) {
 		reader.Fail("first byte is %#x", kind)
 	}
-	arrivals := &Arrivals{Height: expandHeight(reader.Uint8(), nearHeight), Page: Page{Start: start}, IsSuperseded: kind != answerArrivals}
+	arrivals := &Arrivals{Height: expandHeight(reader.Uint8(), nearHeight), IsSuperseded: kind&arrivalsAreSuperseded != 0}
 	arrivals.Path.ReadFrom(reader)
+	if arrivals.HasStart = kind&arrivalsHaveStart != 0; arrivals.HasStart {
+		start.Count = reader.Uvarint()
+		start.Height = arrivals.Height - reader.Uvarint()
+		reader.Fill(start.Accumulator[:])
+	}
+	arrivals.Page.Start = start
 	for reader.Err() == nil && reader.Len() > 0 && data[len(data)-reader.Len()] != 0 {
 		entry := readReceivedEntry(reader, start.Count+uint64(len(arrivals.Page.Received)))
 		entry.Height = 1 + arrivals.Height - entry.Height

@@ -25,6 +25,10 @@ const pageReserve = 2
 const (
 	// minArrivalSize is the least size of a single payment's entry in ledger.Arrivals.
 	minArrivalSize = 14
+	// startArrivalCount entries take no more room than the start that would replace them in ledger.Arrivals.
+	startArrivalCount = 2
+	// maxArrivalsWalkSize bounds the bytes of the unread entries that a ledger.QueryArrivals visits.
+	maxArrivalsWalkSize = 2048
 	// minNewestPageRoom, beyond ledger.Answer.ComputeSizeBound, lets a statement show an arrival itself.
 	minNewestPageRoom = 48
 )
@@ -294,9 +298,7 @@ func (r *reply) planAnswer(source stateReader, logs []*sentLog, size int) {
 	if !isLive || room >= minNewestPageRoom || query.End.Count >= statement.Received.Count {
 		return
 	}
-	if statement.Received.Count-query.End.Count <= uint64((maxItemAge+1)*size/minArrivalSize) {
-		r.arrivals = source.listArrivalsPaths(logs, statement.Number)
-	}
+	r.arrivals = source.listArrivalsPaths(logs, statement.Number)
 }
 
 // planPage starts the walk for the page that a request asks for.
@@ -312,7 +314,10 @@ func (r *reply) planPage(reader *historyReader, size int) {
 		}
 		return
 	case r.arrivals != nil:
-		r.arrivalsWalk = &walk{key: ledger.GetReceivedKey(statement.Number), maxSize: math.MaxInt32, knownCount: query.End.Count, hasKnownStart: true}
+		r.arrivalsWalk = &walk{
+			key: ledger.GetReceivedKey(statement.Number), maxSize: maxArrivalsWalkSize, knownCount: query.End.Count,
+			hasKnownStart: statement.Received.Count-query.End.Count <= startArrivalCount,
+		}
 		reader.planWalk(r.arrivalsWalk, statement.Received, ledger.Checkpoint{})
 	}
 	room := size - r.answer.ComputeSize(r.needsSealedKey)
@@ -388,7 +393,7 @@ func padAnswer(encoded []byte, size int) []byte {
 func (r *reply) sealAnswer(sealedKey *ledger.SealedViewKey, size int) []byte {
 	var page *ledger.Page
 	if r.arrivals != nil {
-		if answer := encodeArrivals(r.arrivals, r.arrivalsWalk.listUnknown(), size); answer != nil {
+		if answer := r.encodeArrivals(size); answer != nil {
 			return answer
 		}
 	}

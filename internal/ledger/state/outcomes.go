@@ -229,16 +229,59 @@ func (r stateReader) listArrivalsPaths(logs []*sentLog, account uint32) (paths [
 	return paths
 }
 
-// encodeArrivals returns the answer that proves the most of entries, which end the received chain, in size bytes, or nil.
-func encodeArrivals(paths []arrivalsPath, entries []ledger.ReceivedEntry, size int) []byte {
-	for _, path := range paths {
-		count := sort.Search(len(entries), func(index int) bool { return entries[index].Height > path.blockHeight })
-		path.Page.Received, path.IsSuperseded = entries[:count], count < len(entries)
-		if count > 0 && count*minArrivalSize <= size {
-			if answer := padAnswer(path.AppendTo(nil), size); answer != nil {
+// countEntries returns the number of entries, which ascend by height, that the block of p or an earlier one has added.
+func (p *arrivalsPath) countEntries(entries []ledger.ReceivedEntry) int {
+	return sort.Search(len(entries), func(index int) bool { return entries[index].Height > p.blockHeight })
+}
+
+// encodePage returns the answer of size bytes that proves page, which ends the received chain, up to the block of p, or nil.
+func (p *arrivalsPath) encodePage(page ledger.Page, hasStart bool, size int) []byte {
+	arrivals, count := p.Arrivals, p.countEntries(page.Received)
+	if count == 0 || count*minArrivalSize > size {
+		return nil
+	}
+	arrivals.Page = ledger.Page{Start: page.Start, Received: page.Received[:count]}
+	arrivals.HasStart, arrivals.IsSuperseded = hasStart, count < len(page.Received)
+	return padAnswer(arrivals.AppendTo(nil), size)
+}
+
+// encodeNewest is encodePage for the longest suffix of page that fits and has no entry below knownCount.
+func (p *arrivalsPath) encodeNewest(page ledger.Page, knownCount uint64, size int) []byte {
+	for ; len(page.Received) > 0; page.Received = page.Received[1:] {
+		if page.Start.Count > knownCount {
+			if answer := p.encodePage(page, true, size); answer != nil {
 				return answer
 			}
 		}
+		page.Start.AppendReceived(&page.Received[0])
 	}
 	return nil
+}
+
+// encodeArrivals returns the answer with the entries after the query's end, or nil. If they exceed size, it has the newest,
+// and the answer to the query's repeat has the oldest. A path that leaves no room for a start proves the oldest blocks instead.
+func (r *reply) encodeArrivals(size int) []byte {
+	unknown := ledger.Page{Received: r.arrivalsWalk.listUnknown()}
+	for index := range r.arrivals {
+		path := &r.arrivals[index]
+		if answer := path.encodePage(unknown, false, size); answer != nil {
+			return answer
+		}
+		if index > 0 || r.arrivalsWalk.page == nil {
+			continue
+		}
+		if newest := path.encodeNewest(*r.arrivalsWalk.page, r.arrivalsWalk.knownCount, size); newest != nil && r.repeatsOverflow(unknown, size) {
+			return ledger.EncodeBacklog(unknown.Received, size)
+		} else if newest != nil {
+			return newest
+		}
+	}
+	return nil
+}
+
+// repeatsOverflow reports whether the query repeats one of the previous height, whose answer could not hold its part of unknown.
+func (r *reply) repeatsOverflow(unknown ledger.Page, size int) bool {
+	previous := slices.IndexFunc(r.arrivals, func(path arrivalsPath) bool { return path.blockHeight < r.statement.Height })
+	return r.request.Selector == ledger.PreviousHeight && previous >= 0 &&
+		r.arrivals[previous].countEntries(unknown.Received) > 0 && r.arrivals[previous].encodePage(unknown, false, size) == nil
 }

@@ -334,3 +334,32 @@ func BenchmarkTrees(b *testing.B) {
 		})
 	}
 }
+
+func TestArrivalsThatExceedAnAnswerAreTheNewestAndItsRepeatHasTheOldest(t *testing.T) {
+	const paymentsPerBlock, blockCount = 12, 3
+	f := newLargeFixture(t, 2000)
+	for range blockCount {
+		var transactions []ledger.Transaction
+		for range paymentsPerBlock {
+			transactions = append(transactions, f.signNextSingle(0, payOne(1)))
+		}
+		f.commitCrowded(0, transactions...)
+	}
+	query, root := f.signArrivalsQuery(1, ledger.Checkpoint{}), f.state.GetSummary().AccountRoot
+	data := f.sealPart(query)
+	newest, err := ledger.DecodeArrivals(data, ledger.Checkpoint{}, blockCount)
+	if err != nil || !newest.HasStart || !newest.Verify(root, 1) || newest.Page.ComputeEnd().Count != paymentsPerBlock*blockCount {
+		t.Fatalf("arrivals are %+v with error %v, expected the newest with their start", newest, err)
+	}
+	for bit := range 8 * len(data) {
+		// The start's height is a hint.
+		edited, err := ledger.DecodeArrivals(flipBit(data, bit), ledger.Checkpoint{}, blockCount)
+		if err == nil && edited.Verify(root, 1) && !slices.Equal(edited.Page.Received, newest.Page.Received) {
+			t.Errorf("with bit %d flipped, %+v was accepted", bit, edited)
+		}
+	}
+	data = f.sealPart(ledger.PreviousHeight.AddTo(query))
+	if oldest, err := ledger.DecodeBacklog(data, ledger.Checkpoint{}); err != nil || !ledger.IsBacklog(data) || len(oldest.Received) < 20 {
+		t.Errorf("the repeat has %+v with error %v, expected a backlog of at least 20 entries", oldest, err)
+	}
+}
