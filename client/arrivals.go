@@ -67,7 +67,7 @@ func (w *wallet) applyArrivals(packet uint64, header certifiedHeader, arrivals *
 	if w.startSearch(end, arrivals.Height); w.failure != nil {
 		return w.failure
 	}
-	state.isBehind = true
+	state.isBehind = arrivals.IsSuperseded || hasGap
 	w.startIncomingReading(packet, end, arrivals.Height, networkTime)
 	if hasGap && state.incomingCursor != nil {
 		state.arrivals, reading.Page = reading, ledger.Page{Start: end}

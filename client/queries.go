@@ -48,8 +48,8 @@ type queryState struct {
 	// uncreditedCount counts the arrivals that have not answered balanceFrom. From maxUncredited on, the query asks for a
 	// statement alone. Arrivals then continue the reading, which is faster than pages.
 	uncreditedCount int
-	// isBehind is set from an answer that shows a new incoming payment until a statement shows none. Their queries are then
-	// urgent, since the backlog grows while they wait.
+	// isBehind is set while the last answer has shown unread incoming payments. Their queries are then urgent, since the
+	// backlog grows while they wait.
 	isBehind bool
 	// arrivalsHeight dates the ledger.QueryArrivals for incomingFrom.
 	arrivalsHeight uint64

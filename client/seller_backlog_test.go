@@ -81,7 +81,7 @@ func TestBusySellerWhoAlsoPaysKeepsUp(t *testing.T) {
 	for _, test := range []struct {
 		workload sellerWorkload
 		maxWait  int
-	}{{sellerWorkload{[]int{1, 5, 2, 0, 6, 3, 4}, 3}, 3}, {sellerWorkload{[]int{5}, 3}, 5}, {sellerWorkload{[]int{7}, 0}, 2}} {
+	}{{sellerWorkload{[]int{1, 5, 2, 0, 6, 3, 4}, 3}, 7}, {sellerWorkload{[]int{5}, 3}, 7}, {sellerWorkload{[]int{7}, 0}, 2}} {
 		t.Run(fmt.Sprint(test.workload), func(t *testing.T) {
 			runLargeNetwork(t, func(n *largeNetwork) {
 				if wait := slices.Max(n.measureSellerWaits(test.workload)); wait > test.maxWait {
@@ -92,7 +92,8 @@ func TestBusySellerWhoAlsoPaysKeepsUp(t *testing.T) {
 	}
 }
 
-// Each own payment executes between the two parts of a statement, whose balance is then outdated.
+// Each own payment executes between the two parts of a statement, whose balance is then outdated. Those parts and the
+// next arrivals each take one query.
 func TestSellerWithoutABalanceWhoPaysInEveryOtherSlotKeepsUp(t *testing.T) {
 	runLargeNetwork(t, func(n *largeNetwork) {
 		seller := n.connectPhone(21, lossless) // runLargeNetwork pays that account in every slot.
@@ -108,8 +109,8 @@ func TestSellerWithoutABalanceWhoPaysInEveryOtherSlotKeepsUp(t *testing.T) {
 			account, _ := n.State.GetAccount(21)
 			lags = append(lags, int(account.Received.Count-readWallet(seller, func(w *wallet) uint64 { return w.account.IncomingCount })))
 		}
-		if slices.Max(lags[10:]) > 8 || slices.Max(lags[30:]) > 2 {
-			n.t.Errorf("the seller is behind by %v slots, expected at most 8, and 2 in the end", lags)
+		if slices.Max(lags[10:]) > 3*incomingQueryPeriod || slices.Max(lags[30:]) > incomingQueryPeriod {
+			n.t.Errorf("the seller is behind by %v slots, expected at most %d, and %d in the end", lags, 3*incomingQueryPeriod, incomingQueryPeriod)
 		}
 	})
 }

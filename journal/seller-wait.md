@@ -29,3 +29,5 @@ The target is met for most payments of an idle seller, and not at the p99.
 - One answer holds only a few arrivals. A seller with several payments a slot that falls behind can stay behind for minutes, and more payments go unseen than before arrivals.
 
 The median alone hid the last point: it fell from 40 s to 0.4 s in the build in which the unseen payments rose the most. They count as infinite for that reason.
+
+The causes of the last point, and the rules against them, are in [seller-backlog.md](seller-backlog.md).

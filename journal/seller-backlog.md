@@ -1,0 +1,59 @@
+# A seller who falls behind
+
+## Problem
+
+In `scenarios/sellers.toml`, dozens of about 1,300 direct payments were unseen after 60 s ([seller-wait.md](seller-wait.md)). The first guess was
+that answers are too small. A trace of every seller's packets showed that as the lesser of two causes.
+
+| cause | evidence |
+|---|---|
+| After four arrivals without a balance, the wallet asked only for a statement. An own payment between its two parts outdated it, and it was discarded, again and again. | In virtual time, a seller with one arrival a slot who pays in every other slot read nothing for 28 slots, until the test ended. |
+| Entries that exceeded one answer fell back to a statement and pages. That took so long that the next entries exceeded one answer too. | A cycle of 12 slots, at four arrivals a slot and an own payment in every third. |
+| Own payments take packets: each is sent twice, since a packet must not depend on the previous reply. | 2,395 of the sellers' 6,299 packets. |
+| Queries are lost more often than payments, on a saturated machine. The reason was not examined. | 4.3% against 0.1%. |
+
+## Roofline
+
+An item tree of depth 11, as with 500 payments a block, leaves 135 of 304 B for entries of about 15 B: nine, or six beside a start. A page holds 16,
+and a backlog 20. An answer changes the query only two packets later, so it repeats the previous answer's entries. Whole arrivals therefore carry 4.5
+a slot, and the newest with a start carry six. Arrivals and a backlog carry 26 in one round of two or three slots. At depth 17 no start fits, and nothing has changed.
+
+## Rules
+
+1. Arrivals that do not fit hold the newest entries and their start. The repeat of the query, which used to get the same entries, gets the oldest.
+2. A statement with an outdated balance still starts a reading, and lets arrivals continue.
+
+## Measurements
+
+The longest wait in slots, in virtual time (`measureSellerWaits`, one run each, with slightly more room than above):
+
+| arrivals a slot | own payment in every | before | rule 1 | and urgent queries |
+|---|---|---|---|---|
+| 7 | none | 22 | 1 | 1 |
+| 0 to 6, mean 3 | third slot | 18 | 6 | 2 |
+| 4 | third slot | 36 | 6 | 2 |
+| 6 | third slot | 33 | 9 | 9 |
+| 3 | second slot | 3 | 6 | 3 |
+| 5 | second slot | 3 | 6 | 6 |
+| 7 | second slot | 50 | 18 | 18 |
+
+Two rows got worse: a gap costs a page, where the oldest blocks alone had just kept up.
+
+The scenario with the seeds 1, 2 and 3. The machine's load was 100 to 200 and the builds did not run alternately, so only large differences count. Every record passed its check.
+
+| build | unseen after 60 s | seller's median, s | payers' p99, s |
+|---|---|---|---|
+| before | 69, 37, 22 | 20.0, 19.8, 14.5 | 32.1, 17.4, 30.7 |
+| rule 1 | -, 12, - | -, 10.6, - | -, 17.8, - |
+| rule 1 and urgent queries | 22, 60, 14 | 10.5, 10.3, 10.4 | 35.1, 19.9, 27.9 |
+| both rules (chosen) | 17, 8, 3 | 10.7, 10.5, 10.6 | 21.4, 18.7, 20.0 |
+| both rules and urgent queries | 32, 5, 3 | 10.5, 10.3, 10.3 | 28.4, 22.0, 21.5 |
+
+Urgent queries take every other packet whenever the last answer had a new payment. They are in the commit "Show a busy seller the newest arrivals first".
+In the last two rows, which ran side by side, they delayed the payers and left no fewer payments unseen, so they are removed.
+
+## What stands in the way
+
+- While it reads the pages of a gap, the wallet asks for no newer payment. That needs a second cursor.
+- A seller who keeps paying has one packet in four for queries, and a lost reply costs it four slots.
+- The guard answers from the previous block, so any packet without an answer misses the 15 s.
