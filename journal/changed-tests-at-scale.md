@@ -68,6 +68,8 @@ accounts the wallet refuses that edit as an invalid proof, so the test does not 
 | `TestEntryWhoseShardsAreWithheldIsNotExcluded` | The former schedule remains and must now cause no late blocks. A further one delays the repairs too, and must cause them |
 | `waitForIncoming` accepts an equal height | An answer with arrivals need not raise the balance's height. It still waits for the query's end and the exact count |
 | The wallet page's tests | Home now checks for money, and the process outlives an erasure. The wipe's confirmation moved to `setup_test.go` |
+| `home-routers.sh` | Genesis is 20 s ahead, so that the set-up does not race the first slot. Its limits are unchanged |
+| `TestKnownIssueBusySellerWhoAlsoPaysFallsBehind` | It keeps its workload and its limit. Lighter workloads have an ordinary test |
 | `TestLinkBudget`, the polling seller's test | Stricter: fewer bytes, lost frames count, and no page query |
 
 ## The benchmark
