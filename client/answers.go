@@ -314,11 +314,14 @@ func (w *wallet) applyStatement(packet uint64, header certifiedHeader, statement
 		account.ViewKeyHeight = max(account.ViewKeyHeight, statement.Height)
 	}
 	slot := header.proof.Header.Slot
+	w.clock.addAnchor(clockAnchor{statement.Height, slot})
 	if statement.Sent.Count < w.book.ProvenCount || statement.Height < account.Balance.Height {
-		w.applyOutdatedStatement(packet, statement, slot)
+		// An own payment can execute between the two parts of every statement, so the requests must not wait for a newer one.
+		if packet != 0 {
+			w.advanceQueries(packet, statement, w.config.Network.genesis.GetSlotStart(slot))
+		}
 		return
 	}
-	w.clock.addAnchor(clockAnchor{statement.Height, slot})
 	account.Balance = Balance{
 		Known: true, AccountCount: statement.AccountCount,
 		Amount: statement.Balance, Frozen: statement.Frozen, Height: statement.Height,

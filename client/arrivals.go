@@ -131,15 +131,16 @@ func (w *wallet) noteBacklog(sent *sentRequest, data []byte) {
 	}
 }
 
-// maxStatementAge is the number of blocks after a statement for which arrivals alone keep the balance current.
+// maxStatementAge is the number of blocks after a statement for which arrivals alone keep the balance current. They do
+// not prove whether the account is frozen.
 const maxStatementAge = 60
 
 // creditArrivals advances the balance to the height of arrivals, and reports whether it is then known at that height or later.
 func (w *wallet) creditArrivals(arrivals *ledger.Arrivals, networkTime time.Time) bool {
 	balance := &w.account.Balance
-	// Arrivals prove nothing of the sent history, in which a carried code or another wallet may have paid.
-	mayLackPayment := w.book.CountOpenCodes() > 0 || arrivals.Height > w.account.ViewKeyHeight+maxStatementAge
-	if !balance.Known || mayLackPayment || balance.Height < w.account.IncomingHeight {
+	// A carried code or another wallet may have paid since the balance was proven.
+	mayLackPayment := arrivals.Height > balance.Height && arrivals.SentCount != w.account.BalanceSentCount
+	if !balance.Known || mayLackPayment || arrivals.Height > w.account.ViewKeyHeight+maxStatementAge || balance.Height < w.account.IncomingHeight {
 		return false
 	}
 	for _, entry := range arrivals.Page.Received {

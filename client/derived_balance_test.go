@@ -87,3 +87,46 @@ func TestCompletedReadingHasTheBalanceOfItsHeight(t *testing.T) {
 		seller.expectNoWrongBalance(0)
 	})
 }
+
+func TestArrivalsDoNotHideThePaymentOfARestoredWallet(t *testing.T) {
+	runWithAccounts(t, largeAccountCount, func(n *testNetwork) {
+		seller, buyer := n.connectPhone(0, lossless).checkBalance(), n.connectPhone(1, lossless)
+		seller.readIncoming()
+		n.restoreFromPhrase(0).checkBalance().payAndConfirm("spend", newOutput(3, 5000))
+		for index := range 3 {
+			buyer.payAndConfirm(fmt.Sprint("sale", index), newOutput(0, 100))
+			seller.readIncoming()
+			seller.expectNoWrongBalance(0)
+		}
+	})
+}
+
+// An own payment executes between the two parts of each statement. The incoming payment is too old for arrivals.
+func TestRequestsOfAWalletThatKeepsPayingComplete(t *testing.T) {
+	for name, request := range map[string]func(*Client) error{"balance": (*Client).RequestBalance, "incoming": (*Client).RequestIncoming} {
+		for period := 1; period <= 3; period++ {
+			t.Run(fmt.Sprint(name, "/", period), func(t *testing.T) {
+				runLargeNetwork(t, func(n *largeNetwork) {
+					const requestSlot, timeoutSlots = 8, 16
+					seller := n.connectPhone(0, lossless).checkBalance()
+					n.connectPhone(1, lossless).payAndConfirm("old", newOutput(0, 100))
+					n.AdvanceToOffset(slotLength / 2)
+					for slot := 0; slot <= requestSlot || seller.GetBalance().QueryPending; slot++ {
+						if slot%period == 0 {
+							seller.pay(seller.NewKey(), newOutput(3, 1))
+						}
+						if slot == requestSlot {
+							n.Require(request(seller.Client))
+						} else if slot > requestSlot+timeoutSlots {
+							n.t.Fatalf("the request is pending after %d slots", timeoutSlots)
+						}
+						time.Sleep(slotLength)
+					}
+					if count := len(seller.ListIncoming()); name == "incoming" && count != 1 {
+						n.t.Errorf("the wallet lists %d incoming payments, expected 1", count)
+					}
+				})
+			})
+		}
+	}
+}

@@ -308,24 +308,6 @@ func (w *wallet) advanceQueries(packet uint64, statement *ledger.Statement, netw
 	}
 }
 
-// applyOutdatedStatement takes a statement of slot whose balance the wallet cannot adopt, as when an own payment has executed
-// between its two parts. Its received checkpoint still holds, and arrivals must not wait for another statement.
-func (w *wallet) applyOutdatedStatement(packet uint64, statement *ledger.Statement, slot uint64) {
-	state := &w.queries
-	if packet = w.parts.getAskedPacket(packet); packet == 0 || state.incomingFrom == 0 || packet < state.incomingFrom {
-		return
-	}
-	if state.uncreditedCount >= maxUncredited {
-		state.uncreditedCount = 0
-	} else if state.incomingCursor == nil && statement.Height >= w.account.IncomingHeight && statement.Received.Count > w.account.IncomingCount {
-		w.clock.addAnchor(clockAnchor{statement.Height, slot})
-		if w.startSearch(statement.Received, statement.Height); w.failure == nil {
-			state.nextIncomingFrom = w.packets.last + 1 // The balance is still due.
-			w.startIncomingReading(packet, statement.Received, statement.Height, w.config.Network.genesis.GetSlotStart(slot))
-		}
-	}
-}
-
 // startIncomingReading follows the proof, in the answer to packet, that the received history ends at end after the block at height.
 func (w *wallet) startIncomingReading(packet uint64, end ledger.Checkpoint, height uint64, networkTime time.Time) {
 	state := &w.queries

@@ -12,7 +12,7 @@ with unit tests. No cryptographer has seen any of this.
 | 3 | A sealed balance of an older block erased an arrival, and the next arrival was added to that. | 1,000,002 in place of 1,000,102 | The same rule |
 | 4 | A sealed balance of an older block could undo the subtraction of a later payment that had none. | Reading only | The proof must have the latest proven sent count, like a statement |
 | 5 | An item's position is exact. Someone who pays from the accounts on both sides of another learns whether that one has an item in the block. | Reading only | A limit |
-| 6 | Arrivals ended a balance request, although they prove nothing about the sent chain. | 1,000,100 in place of 995,100 after a carried code | Arrivals advance the balance only without an open code, and for 60 blocks after a statement. A copy's payment can be missing from it for that long |
+| 6 | Arrivals ended a balance request, although they prove nothing about the sent chain. | 1,000,100 in place of 995,100 after a carried code | Arrivals advance the balance only without an open code, and for 60 blocks after a statement. A copy's payment could be missing from it for that long, until [items got the sent count](seller-backlog.md#rules) |
 | 7 | A guard dealt a query into one of the largest groups of layers that share an answer, so the relaying exit knew that the others were cover. | 3,000 of 3,000 trials, in place of a third | A query takes a random position |
 
 The argument for 128 bits is about forgery, and the groups of finding 1 did not weaken it. The salt had a second function that the

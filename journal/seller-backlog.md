@@ -21,7 +21,12 @@ a slot, and the newest with a start carry six. Arrivals and a backlog carry 26 i
 ## Rules
 
 1. Arrivals that do not fit hold the newest entries and their start. The repeat of the query, which used to get the same entries, gets the oldest.
-2. A statement with an outdated balance still starts a reading, and lets arrivals continue.
+2. A statement with an outdated balance still ends its requests and starts a reading. The measured builds only started the reading: a wallet that paid in every
+   one to three slots then still never completed `RequestBalance`.
+3. A received item commits to the account's sent count, and arrivals advance the balance only if that is the balance's own.
+
+Rule 3 replaces a guess, that no payment is missing unless a code is open. After a restored wallet had paid, the old one showed an amount that the ledger never had, for up to
+60 blocks. Waiting for a statement after every arrival would be right too, but a statement takes two packets in which a busy seller sees nothing. The count costs 1 to 3 B of an answer.
 
 ## Measurements
 

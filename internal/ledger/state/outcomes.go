@@ -40,6 +40,8 @@ type outcomeTree struct {
 	credited       []uint32
 	sent, received candidateRange
 	nodes          merkle.ItemTree
+	// sentCounts has ledger.Arrivals.SentCount for each received item.
+	sentCounts []uint64
 	// sealedBalances is parallel to sentLog.accounts, or empty if the tree is too deep for them.
 	sealedBalances [][ledger.SealedBalanceSize]byte
 }
@@ -103,10 +105,12 @@ func (e *executor) computeItems() []byte {
 			}
 		}
 	}
+	tree.sentCounts = resetBuffer(tree.sentCounts, tree.received.count)[:tree.received.count]
 	for index, account := range tree.credited {
 		if offset, isSelected := tree.received.findItem(index); isSelected {
-			head := &getAccount(tree.credited, index).Received
-			setItem(tree.sent.count+offset, ledger.AppendReceivedItem(buffer[:0], account, head.Count), head)
+			payee := getAccount(tree.credited, index)
+			tree.sentCounts[offset] = payee.Sent.Count
+			setItem(tree.sent.count+offset, ledger.AppendReceivedItem(buffer[:0], account, payee.Received.Count, payee.Sent.Count), &payee.Received)
 		}
 	}
 	queue.Flush()
@@ -223,7 +227,7 @@ func (r stateReader) listArrivalsPaths(logs []*sentLog, account uint32) (paths [
 		offset, isSelected := tree.received.findItem(index)
 		if height, isProvable := r.findProofHeight(log); isProvable && isCredited && isSelected {
 			path, _ := tree.nodes.BuildPath(tree.sent.count + offset)
-			paths = append(paths, arrivalsPath{log.height, ledger.Arrivals{Height: height, Path: path}})
+			paths = append(paths, arrivalsPath{log.height, ledger.Arrivals{Height: height, Path: path, SentCount: tree.sentCounts[offset]}})
 		}
 	}
 	return paths
