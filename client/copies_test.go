@@ -418,7 +418,7 @@ func TestEveryRunningCopyGetsReplies(t *testing.T) {
 					next.config.Credentials = phones[0].config.Credentials
 					phones = append(phones, next.restoreOnline(phones[0].copyStore()))
 				}
-				for range 3 {
+				for period := range 3 {
 					var replyCounts []uint64
 					for _, phone := range phones {
 						replyCounts = append(replyCounts, phone.GetHealth().Usage.RepliesReceived)
@@ -427,7 +427,7 @@ func TestEveryRunningCopyGetsReplies(t *testing.T) {
 					for index, phone := range phones {
 						count := phone.GetHealth().Usage.RepliesReceived - replyCounts[index]
 						if count < minReplyCount {
-							n.t.Errorf("copy %d got %d replies in %d slots, expected %d", index, count, periodSlots, minReplyCount)
+							n.t.Errorf("copy %d got %d replies in period %d, expected %d", index, count, period, minReplyCount)
 						}
 					}
 				}

@@ -64,6 +64,16 @@ whose sessions lasted over two slots never began to count, so it took the sessio
 The median rose, probably because the test's payer is the newest copy, which the old rule favoured. A session counts only if the next handshake is answered
 within two rounds, so a phone with poor coverage is not taken for a copy. A copy that moves leaves its entry's group, like a phone whose probes are lost.
 
+With one entry, `TestEveryRunningCopyGetsReplies` failed 31 of 493 runs, always in its first 48 slots. The likely cause is that a copy
+that has not yet counted three replacements takes the session in the middle of another copy's turn.
+
+| change | failed runs |
+|---|---|
+| A turn counts as had after 7/8 of it, not half | 15 of 149 |
+| The same, after all of it | 11 of 145, some in later periods |
+| 7/8, and two replacements show a copy | 0 of 151, but a phone would also leave an honest entry sooner |
+| **Two replacements show a copy if there is only one entry** | 0 of 162 |
+
 ## Suspicions that did not hold, by reading
 
 - No frame or shard can index outside its message, and a restart or a new session repeats no nonce.

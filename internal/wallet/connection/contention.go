@@ -30,6 +30,15 @@ type contentionState struct {
 	missedTurnCount int
 }
 
+// getContentionThreshold returns the replacementCount that shows a copy. With a single entry it is one less: the phone
+// cannot be moved off an honest entry by mistake, and each further replacement costs another copy its turn.
+func (s *entrySelector) getContentionThreshold() int {
+	if len(s.ranking) == 1 {
+		return minContentionCount - 1
+	}
+	return minContentionCount
+}
+
 // resolveContention is called when the current session has fallen silent. It returns the delay of the first handshake.
 func (c *Connection) resolveContention(now time.Time) time.Duration {
 	state, interval := &c.entries, c.genesis.Parameters.BlockInterval
@@ -38,7 +47,7 @@ func (c *Connection) resolveContention(now time.Time) time.Duration {
 	if sessionDuration > uncontendedSlots*interval {
 		state.replacementCount = 0
 	}
-	if state.replacementCount < minContentionCount {
+	if state.replacementCount < state.getContentionThreshold() {
 		state.missedTurnCount = 0
 		return 0
 	}
