@@ -44,18 +44,19 @@ The longest wait in slots, in virtual time (`measureSellerWaits`, one run each, 
 
 Two rows got worse: a gap costs a page, where the oldest blocks alone had just kept up.
 
-The scenario with the seeds 1, 2 and 3. The machine's load was 100 to 200 and the builds did not run alternately, so only large differences count. Every record passed its check.
+The scenario with the seeds 1, 2 and 3. The machine's load was 70 to 200 and the builds did not run alternately, so only large differences count. Every record passed its check.
 
 | build | unseen after 60 s | seller's median, s | payers' p99, s |
 |---|---|---|---|
 | before | 69, 37, 22 | 20.0, 19.8, 14.5 | 32.1, 17.4, 30.7 |
 | rule 1 | -, 12, - | -, 10.6, - | -, 17.8, - |
 | rule 1 and urgent queries | 22, 60, 14 | 10.5, 10.3, 10.4 | 35.1, 19.9, 27.9 |
-| both rules (chosen) | 17, 8, 3 | 10.7, 10.5, 10.6 | 21.4, 18.7, 20.0 |
-| both rules and urgent queries | 32, 5, 3 | 10.5, 10.3, 10.3 | 28.4, 22.0, 21.5 |
+| rules 1 and 2 | 17, 8, 3 | 10.7, 10.5, 10.6 | 21.4, 18.7, 20.0 |
+| rules 1 and 2, and urgent queries | 32, 5, 3 | 10.5, 10.3, 10.3 | 28.4, 22.0, 21.5 |
+| all three rules (chosen) | -, 8, - | -, 10.5, - | -, 17.1, - |
 
 Urgent queries take every other packet whenever the last answer had a new payment. They are in the commit "Show a busy seller the newest arrivals first".
-In the last two rows, which ran side by side, they delayed the payers and left no fewer payments unseen, so they are removed.
+With rules 1 and 2, in runs side by side, they delayed the payers and left no fewer payments unseen, so they are removed.
 
 ## What stands in the way
 
