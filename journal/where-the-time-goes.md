@@ -88,3 +88,76 @@ The tail of the commit is the third wave, which gets its shards after the replie
 | Frames took 2.5 s longer than their bytes in the slot after the load's step | The slot before had been 1.6 s later than announced. | [Link trims](link-trims.md) |
 
 I first changed only the repairs' priority. Its test then saw no repair at all, which is how the ignored requests were found.
+
+## A million phones: the second run, at 4055992f
+
+Some of these machines lacked AVX-512. The run had not ended 215 s after its load, when my time limit stopped it, and I had arranged to copy the logs only
+after its end. So there is no record, and I do not know whether the network collapsed or a single payment or host was stuck. The later runs had a short drain.
+
+To look for the cause I turned AVX-512 off on every other machine of `quarter-million.toml`, for its phones too. That finished, with a p99 of 21.1 s. The slow entries executed 0.8 s after
+their last stripe, the commit moved from 3.85 to 4.4 s, and in every slot some entries' frames ran into the next slot's packets and ended at 12 to 13 s.
+
+## A million phones: the third run, at 0e7a29e3
+
+**p50 12.9 s, p99 18.04 s**, which is 1.28 times the limit, and 917 MB. Every full slot had a p99 of 17.7 to 18.4 s. A typical payment spent 7.2 s before the boundary and 5.6 s after
+it, and the slowest 1% of each part 13.1 and 7.4 s. The four changes above and the guard relay went in together, so their gains are not known singly at this size.
+
+| step | half | 90% | last | layer | computing | sending | disk | waiting | for what |
+|---|---|---|---|---|---|---|---|---|---|
+| first shard | 1.23 | 1.28 | 1.31 | middles; exits | 9%; 15% | 23%; 62% | 0 | 75%; 36% | mix delays, while the exits relay for the guards |
+| exits have the block | 2.08 | 2.09 | 2.13 | all | 7 to 52% | 94% | 0 | 6% | |
+| exits reply | 2.45 | 2.62 | 2.95 | exits | 79% | 93% | 1% | 3% | |
+| prevote quorum, from the first shard | 3.57 | 3.58 | 3.80 | all | 18 to 40% | 87 to 94% | 0 | 6 to 11% | |
+| commit | 3.76 | 5.86 | 6.37 | all | 12 to 27% | 80 to 84% | 1% | 11 to 19% | |
+| middles reply to the last cohort | 5.37 | 5.42 | 5.55 | middles and exits | 12 to 23% | 93% | 1% | 8% | |
+| entries reply to the last cohort | 5.91 | 5.96 | 6.05 | entries | 18% | 93% | 0 | 7% | |
+| whole slot | | | | entries; others | 22%; 18% | 71%; 61% | 0 | 27%; 36% | |
+
+The last frame left at 6.9 s. The last exits to reply were slower machines, with 1.27 times their layer's CPU time, and a tenth of the exits made up 59% of them. In about half of the slots
+one entry or a few sent their last frames after 10 s, which is the p99.9 of 21.4 s. A tenth of the phones changed their entries after the cold start.
+
+## Many accounts that do not pay
+
+A quarter of `national.toml` has 1.5 million accounts, of which the first 75,000 pay. After the step of the load its blocks overflowed for three slots, with a p99 of 25 to 35 s, and the commit stayed near 4 s
+for 61,000 transactions. One builder dealt 2 of the block's 3 MB.
+
+The ranges were cut from the last block's range sizes, plus at least one byte for each account. That prior was half as large as the block. One range thus held most of it, which counted as one busy account,
+so the next block had three ranges, of which one again held most. Ranges are now cut from the block's senders, and the prior is a fifth of the block.
+
+| one run each, before any failure | commit | p99 of the worst slot | of the others |
+|---|---|---|---|
+| cfd8544e | 3.8 to 4.7 s | 35.3 s | 16.0 to 16.3 s, once the backlog had cleared |
+| with the new cut | 3.5 to 3.6 s | 16.1 s | 15.1 to 16.1 s; 15.84 s overall |
+
+The first run also lost a quarter of every layer. The p99 around that was 37 s, with 16% of the payments losing a slot to the failover.
+
+## After the changes: the design point at f898e06c
+
+**p50 8.72 s, p99 14.09 s**, on other machines than before. That is 0.23 s better at the median and 0.17 s worse at the p99, from one run each. A typical payment spent 5.8 s before the boundary and 2.8 s after
+it, and the slowest 1% of each part 10.8 and 4.1 s.
+
+| step | half | 90% | last | layer | computing | sending | disk | waiting | for what |
+|---|---|---|---|---|---|---|---|---|---|
+| first shard | 1.18 | 1.20 | 1.24 | middles | 6% | 13% | 0 | 86% | mix delays, until the hand-off at 0.9 |
+| exits have the block | 1.47 | 1.49 | 1.54 | all | 6 to 24% | 94% | 0 | 6% | |
+| exits reply | 1.61 | 1.66 | 1.89 | exits | 48% | 93% | 3% | 9% | |
+| middles reply | 2.10 | 2.18 | 2.21 | middles | 27% | 36% | 1% | 48% | the exits' uplinks, and the last exit |
+| prevote quorum, from the first shard | 2.14 | 2.15 | 2.23 | all | 19 to 21% | 62 to 78% | 1% | 23 to 31% | two links, through a collector |
+| commit | 2.31 | 2.32 | 2.42 | entries | 11% | 2% | 1% | 89% | two links, through a collector |
+| entries reply | 2.41 | 2.45 | 2.56 | entries | 13% | 11% | 1% | 80% | the middles |
+| whole slot | | | | all | 5% | 10% | 0 | 88% | the next slot |
+
+The median slot is 0.29 s faster. The p99 comes from the tail: in two slots of fourteen the middles released at 2.5 and 2.8 s and the entries after 3.1 s, because of exits that had executed up to
+0.6 s after the median one, on cores that were 99% busy. In another, about 1,000 frames were late at all entries alike, probably because a phone machine stalled. The blocks hold 6% fewer transactions, since phones merge more payments.
+
+## What stands in the way
+
+| case | obstacle | measurement | next idea |
+|---|---|---|---|
+| Design point | Every reply batch waits for the slowest exit. | Two slots of fourteen were 0.8 and 1.1 s late. | Not waiting costs that exit's 1.25% of the payments a slot, which a p99 cannot afford either. It needs a second exit that can answer. |
+| A million phones | The entry's uplink carries the block and then the frames. | It sends 87 to 94% of the time from 1.3 to 6.9 s. | Fewer bytes. Sending most spare shards last would save about 0.14 s (derived), but those also cover late relays. |
+| The same without AVX-512 | The second wave checks the block within its own 1.1 s of download. | 0.8 s from the last stripe to the execution | One wave for the exits and the entries doubles that time, and delays the first replies. |
+| 240 validators on one machine with AVX2 | Signatures | 226 ms of about 520 ms a validator and block, by the profile | See below. |
+
+A signature needs 380 bits of scalar multiplication, which are now 45 additions. One sum of the keys over the whole block, with a random factor for each section, would need 39, and a single aggregate for the block 29
+(both derived). That is 20 to 45 ms, where 15.5 s needs about 160 ms less before the commit. I built neither.
