@@ -141,7 +141,7 @@ func alterMessage(random *rand.Rand, message protocol.Message) {
 			func() { m.RangeIndex = draw(protocol.MaxRangeCount - 1) }, func() { m.Offset = draw(1 << 28) },
 			func() { m.Size = draw(1 << 28) }, func() { m.Transactions = binary.AppendUvarint(nil, random.Uint64()) })
 	case *protocol.Capacity:
-		changes = append(changes, func() { m.UplinkBitsPerSecond = int64(draw(1 << 40)) })
+		changes = append(changes, func() { m.UplinkBitsPerSecond = int64(draw(min(1<<40, math.MaxInt))) })
 	}
 	if len(changes) > 0 {
 		changes[random.IntN(len(changes))]()
