@@ -81,6 +81,9 @@ With a payment in every one, two or three slots, `RequestBalance` did not end in
 
 **4** remains of 3. The outdated statement ends the request, and its balance is not adopted. A confirmation's sealed balance makes up for that, except in blocks of over about 20,000 payments.
 With sealed balances ignored in the wallet, which imitates such blocks, six completed requests left 999,940 at height 2, while the ledger had 1,049,940 at height 65. A payment in every fourth slot gave the right amount.
+`TestKnownIssueBalanceCheckOfABusyWalletInLargeBlocksKeepsTheOldBalance` shows it with the wallet unchanged, in simulated blocks with 23,500 further payments, whose signatures are not checked.
+A test exit cannot imitate these by removing the sealed balance, since the item's digest covers it. Without the further payments, the same test gets the right balance.
+That control exposed a first version of the test, which was stale with small blocks too: its only earlier statement was of height 0, after which the wallet opens no sealed balance.
 The wallet could adopt any statement above its balance's height, less the own payments that it has proven after that statement.
 
 **5**: after the fix, the same run left 6 of 405 payments unseen, for up to 11 slots. Simulated sellers with 0.37 own payments a slot saw every arrival,

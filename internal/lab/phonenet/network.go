@@ -148,6 +148,8 @@ type Network struct {
 	// Datagrams between phones and entries are held until StalledUntil.
 	StalledUntil time.Time
 	Actions      chain.Actions
+	// BuildFiller, if set, returns payments to append to a block. Their signatures are not checked.
+	BuildFiller func() []byte
 	// RewriteAnswer, if set, replaces each answer of an exit.
 	RewriteAnswer func(request ledger.Request, answer []byte) []byte
 	Requests      []ledger.Request
@@ -432,6 +434,13 @@ func (n *Network) commitBlock() {
 	}
 	batch, err := n.State.Check(slices.Concat(n.Pool.Select(1<<20, 0)...))
 	execution := n.State.Execute(uint64(len(n.Blocks)+1), []*ledgerstate.Batch{batch}, 1<<20)
+	if err == nil && n.BuildFiller != nil {
+		execution, err = n.State.ReplayStored(execution.Height, slices.Concat(execution.Body, n.BuildFiller()))
+		if err != nil {
+			n.t.Error(err)
+			return
+		}
+	}
 	n.State.Commit(execution)
 	n.Pool.Prune(n.State, 3)
 	n.Blocks = append(n.Blocks, block{execution.Body, execution.Results})
