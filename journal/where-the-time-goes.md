@@ -150,6 +150,11 @@ it, and the slowest 1% of each part 10.8 and 4.1 s.
 The median slot is 0.29 s faster. The p99 comes from the tail: in two slots of fourteen the middles released at 2.5 and 2.8 s and the entries after 3.1 s, because of exits that had executed up to
 0.6 s after the median one, on cores that were 99% busy. In another, about 1,000 frames were late at all entries alike, probably because a phone machine stalled. The blocks hold 6% fewer transactions, since phones merge more payments.
 
+## On one machine
+
+Three alternating runs of `payout-deadline.toml` on 32 cores with AVX2 gave a p99 of 15.99, 15.79 and 16.55 s for c7f8473d, against 17.69, 16.61 and 17.23 s for 0.4.0, and 13.9 to 15.6 cores against 15.3 to 17.3.
+The first shard is 0.21 s earlier, and the commit 0.5 to 0.9 s. Part of that is 5.5% fewer transactions for the same payments. The entries dropped 330, 229 and 137 frames as late, against 268, 61 and 149, of 1.3 million.
+
 ## What stands in the way
 
 | case | obstacle | measurement | next idea |
@@ -160,4 +165,4 @@ The median slot is 0.29 s faster. The p99 comes from the tail: in two slots of f
 | 240 validators on one machine with AVX2 | Signatures | 226 ms of about 520 ms a validator and block, by the profile | See below. |
 
 A signature needs 380 bits of scalar multiplication, which are now 45 additions. One sum of the keys over the whole block, with a random factor for each section, would need 39, and a single aggregate for the block 29
-(both derived). That is 20 to 45 ms, where 15.5 s needs about 160 ms less before the commit. I built neither.
+(both derived). That is 20 to 45 ms, where 15.5 s needs 40 to 140 ms less before the commit. I built neither.
