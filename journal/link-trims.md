@@ -26,7 +26,7 @@ The third row's two changes were not run apart. By the counts of datagrams, the 
 | | MB an hour | p50, s | p99, s | frames that phones counted as late |
 |---|---|---|---|---|
 | 0.4.0 | 0.601, 0.601, 0.601 | 8.23, 8.26, 8.25 | 13.17, 13.21, 13.20 | 38, 38, 39 |
-| 6c497066 | 0.389, 0.389, 0.390 | 7.83, 7.83, 7.84 | 12.78, 12.78, 12.80 | 88, 40, 39 |
+| bd153b0a before its rebase | 0.389, 0.389, 0.390 | 7.83, 7.83, 7.84 | 12.78, 12.78, 12.80 | 88, 40, 39 |
 
 The latency also holds the other changes since 0.4.0. In the first run the entries dropped 9 of those 88 frames; the host's CPUs had their longest wait in that run. On a machine with a load average
 of 70 to 130, whose phone workers stalled for 0.25 s, the same scenario took 0.402 and 0.422 MB, because stalls cause retransmissions.
@@ -135,7 +135,7 @@ Three limits were shares of a phone's usual bytes, while what they bound is hand
 
 ## The link observer
 
-`scenarios/audit.toml` at 7f87ae61, on a loaded machine: paying or idle has an AUC of 0.498 ± 0.003, and 0.492 to 0.506 during the three faults. An earlier run, at 6c497066, had 0.489, and 0.489 to 0.514.
+`scenarios/audit.toml` at 7f87ae61, on a loaded machine: paying or idle has an AUC of 0.498 ± 0.003, and 0.492 to 0.506 during the three faults. An earlier run, at bd153b0a before its rebase, had 0.489, and 0.489 to 0.514.
 In the later run the phones' process stalled for about a second in one slot, in which half of them sent late.
 
 ## Missing headers
