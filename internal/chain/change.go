@@ -20,6 +20,9 @@ const protocolChangeMarker = 127
 // restartChangeMarker replaces protocolChangeMarker in a restart that has a Format.
 const restartChangeMarker = 126
 
+// upgradeChangeMarker precedes the Upgrade of a RosterChange.
+const upgradeChangeMarker = 125
+
 // RosterChange adds, removes, re-keys and re-stakes validators, and changes the Protocol. Members are matched by name.
 type RosterChange struct {
 	Epoch  uint32   `json:"epoch"` // of the roster that the change applies to
@@ -32,6 +35,8 @@ type RosterChange struct {
 	RestartHeight uint64 `json:"restart_height,omitempty"`
 	// Format is the format of the blocks after a restart. It is 0 in any other change, and in a restart into format 2.
 	Format Format `json:"format,omitempty"`
+	// Upgrade excludes every other change.
+	Upgrade *Upgrade `json:"upgrade,omitempty"`
 }
 
 func (c RosterChange) changesProtocol() bool {
@@ -41,7 +46,9 @@ func (c RosterChange) changesProtocol() bool {
 // Append appends the binary form.
 func (c RosterChange) Append(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint32(buffer, c.Epoch)
-	if c.changesProtocol() {
+	if c.Upgrade != nil {
+		buffer = c.Upgrade.Append(append(buffer, upgradeChangeMarker))
+	} else if c.changesProtocol() {
 		if c.Format == 0 {
 			buffer = append(buffer, protocolChangeMarker)
 		} else {
@@ -61,7 +68,10 @@ func (c RosterChange) Append(buffer []byte) []byte {
 func ReadRosterChange(reader *wire.Reader) RosterChange {
 	c := RosterChange{Epoch: reader.Uint32()}
 	lookahead := *reader
-	if marker := lookahead.Uint8(); marker == protocolChangeMarker || marker == restartChangeMarker {
+	if marker := lookahead.Uint8(); marker == upgradeChangeMarker {
+		*reader = lookahead
+		c.Upgrade = new(ReadUpgrade(reader))
+	} else if marker == protocolChangeMarker || marker == restartChangeMarker {
 		*reader = lookahead
 		if marker == restartChangeMarker {
 			c.Format = Format(reader.Uint8())
@@ -114,7 +124,7 @@ func (r *Roster) Apply(change RosterChange, height uint64, mixKeyEpoch uint32) (
 	switch {
 	case change.Epoch != r.Epoch:
 		return nil, fmt.Errorf("change is for roster epoch %d, but the current epoch is %d", change.Epoch, r.Epoch)
-	case len(change.Remove)+len(change.Upsert) == 0 && !change.changesProtocol():
+	case len(change.Remove)+len(change.Upsert) == 0 && !change.changesProtocol() && change.Upgrade == nil:
 		return nil, errors.New("change is empty")
 	case max(len(change.Remove), len(change.Upsert)) > maxChangeEntries:
 		return nil, fmt.Errorf("change removes or updates more than %d validators", maxChangeEntries)

@@ -210,6 +210,9 @@ func (d *Directory) applyChange(scheme Scheme, chainID Hash, height uint64, chan
 	if err == nil {
 		err = d.Roster.VerifyQuorum(scheme, change.Signers, change.Change.SignBytes(chainID), change.Signature)
 	}
+	if err == nil && change.Change.Upgrade != nil {
+		err = d.CheckUpgradeSigners(change.Signers)
+	}
 	if err == nil {
 		err = VerifyPossessions(scheme, change.Change.Upsert)
 	}

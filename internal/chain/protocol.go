@@ -15,12 +15,11 @@ type Format uint8
 
 // The formats. Blocks of a format before CurrentFormat are read and verified, but no longer produced.
 const (
-	Format1       Format = 1
-	Format2       Format = 2
-	Format3       Format = 3
-	Format4       Format = 4
-	Format5       Format = 5
-	CurrentFormat        = Format5
+	Format1 Format = 1
+	Format2 Format = 2
+	Format3 Format = 3
+	Format4 Format = 4
+	Format5 Format = 5
 )
 
 // RestartRound is the round in a restart block's header. Validators vote in the rounds above it only with their
@@ -40,6 +39,10 @@ type Protocol struct {
 	Format3Height uint64 `json:"format3_height,omitempty"`
 	// Format4Height is the first height after formats 1 to 3, or 0 if there was none. It is 0 before format 5.
 	Format4Height uint64 `json:"format4_height,omitempty"`
+	// Format5Height is the first height after formats 1 to 4, or 0 if there was none. It is 0 up to format 5.
+	Format5Height uint64 `json:"format5_height,omitempty"`
+	// Upgrade is set from the block that schedules it until the next restart block.
+	Upgrade *Upgrade `json:"upgrade,omitempty"`
 	// RestartHeight is the height of the latest restart block, or 0.
 	RestartHeight uint64 `json:"restart_height,omitempty"`
 	// ChangeHeight is the height of the block that produced the roster, which binds a Transition to that block. It is
@@ -58,7 +61,7 @@ func (p *Protocol) GetFirstHeight(format Format) uint64 {
 	if format == p.Format {
 		return p.FormatHeight
 	}
-	return [...]uint64{Format2: p.Format2Height, Format3: p.Format3Height, Format4: p.Format4Height}[format]
+	return [...]uint64{Format2: p.Format2Height, Format3: p.Format3Height, Format4: p.Format4Height, Format5: p.Format5Height}[format]
 }
 
 // GetFormat returns the format of the block at height, which this roster or an earlier one signs.
@@ -81,7 +84,12 @@ func appendProtocol(buffer []byte, p *Protocol) []byte {
 		buffer = binary.AppendUvarint(buffer, p.Format3Height)
 	}
 	if p.Format > Format4 {
-		buffer = binary.AppendUvarint(buffer, p.Format4Height)
+		if buffer = wire.AppendBool(binary.AppendUvarint(buffer, p.Format4Height), p.Upgrade != nil); p.Upgrade != nil {
+			buffer = p.Upgrade.Append(buffer)
+		}
+	}
+	if p.Format > Format5 {
+		buffer = binary.AppendUvarint(buffer, p.Format5Height)
 	}
 	return buffer
 }
@@ -98,7 +106,12 @@ func readProtocol(reader *wire.Reader) Protocol {
 		p.Format3Height = reader.Uvarint()
 	}
 	if p.Format > Format4 {
-		p.Format4Height = reader.Uvarint()
+		if p.Format4Height = reader.Uvarint(); reader.Bool() {
+			p.Upgrade = new(ReadUpgrade(reader))
+		}
+	}
+	if p.Format > Format5 {
+		p.Format5Height = reader.Uvarint()
 	}
 	if p.Format < Format2 || p.Format > CurrentFormat || p.Parameters == nil {
 		reader.Fail("roster has format %d, expected 2 to %d with parameters", p.Format, CurrentFormat)
@@ -129,7 +142,7 @@ func readSetting[T Parameters | Roles](reader *wire.Reader) *T {
 
 // upgradeFormat makes format apply from height on. A format that it skips starts and ends there.
 func (p *Protocol) upgradeFormat(format Format, height uint64) {
-	firstHeights := [...]*uint64{Format2: &p.Format2Height, Format3: &p.Format3Height, Format4: &p.Format4Height}
+	firstHeights := [...]*uint64{Format2: &p.Format2Height, Format3: &p.Format3Height, Format4: &p.Format4Height, Format5: &p.Format5Height}
 	for earlier := max(p.Format, Format2); earlier < format; earlier++ {
 		if *firstHeights[earlier] = height; earlier == p.Format {
 			*firstHeights[earlier] = p.FormatHeight
@@ -140,6 +153,17 @@ func (p *Protocol) upgradeFormat(format Format, height uint64) {
 
 // applyChange returns the protocol of the roster after change, which the block at height holds.
 func (p Protocol) applyChange(change RosterChange, height uint64) (Protocol, error) {
+	if p.Upgrade != nil && change.RestartHeight == 0 {
+		return p, fmt.Errorf("only a restart can follow the upgrade to version %s", p.Upgrade.Version)
+	}
+	if p.Upgrade = change.Upgrade; p.Upgrade != nil {
+		if change.changesProtocol() || len(change.Remove)+len(change.Upsert) > 0 {
+			return p, errors.New("an upgrade cannot change anything else")
+		}
+		if err := p.Upgrade.Validate(p.Format); err != nil {
+			return p, err
+		}
+	}
 	if change.RestartHeight > 0 {
 		if change.RestartHeight <= p.RestartHeight {
 			return p, fmt.Errorf("restart height %d is not above the previous one, %d", change.RestartHeight, p.RestartHeight)

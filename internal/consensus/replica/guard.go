@@ -73,9 +73,10 @@ func (g *guard) isDiverted() bool {
 func (g *guard) isRestartPending() bool { return g.isInRestartRound || g.signer.IsRestartApproved() }
 
 // isEligible reports whether the validator needs no operator to vote. Only an approved restart can decide a height of an
-// old format, or one after a fork.
+// old format, or one after an upgrade or a fork.
 func (g *guard) isEligible() bool {
-	return g.self != noValidator && g.signer.MaySign() && g.isCaughtUp() && g.roster.Format == chain.CurrentFormat && !g.isForked()
+	return g.self != noValidator && g.signer.MaySign() && g.isCaughtUp() && g.roster.Format == chain.CurrentFormat &&
+		g.roster.Upgrade == nil && !g.isForked()
 }
 
 // mayRestart reports whether the validator takes part in the restart rounds of the current height.
