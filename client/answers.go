@@ -302,7 +302,7 @@ func (w *wallet) applyQueryAnswer(packet uint64, header certifiedHeader, answer 
 	return w.failure
 }
 
-// applyStatement adopts a verified statement, unless the wallet knows a later state.
+// applyStatement adopts a verified statement. It ends a request only if the balance is then at least as recent.
 func (w *wallet) applyStatement(packet uint64, header certifiedHeader, statement *ledger.Statement) {
 	account := &w.account
 	w.stageAccount()
@@ -315,20 +315,16 @@ func (w *wallet) applyStatement(packet uint64, header certifiedHeader, statement
 	}
 	slot := header.proof.Header.Slot
 	w.clock.addAnchor(clockAnchor{statement.Height, slot})
-	if statement.Sent.Count < w.book.ProvenCount || statement.Height < account.Balance.Height {
-		// An own payment can execute between the two parts of every statement, so the requests must not wait for a newer one.
-		if packet != 0 {
-			w.advanceQueries(packet, statement, w.config.Network.genesis.GetSlotStart(slot))
-		}
+	isOutdated := statement.Sent.Count < w.book.ProvenCount || statement.Height < account.Balance.Height
+	if !w.adoptBalance(&header.proof.Header, statement.Balance, statement.Frozen, statement.Sent.Count) {
 		return
 	}
-	account.Balance = Balance{
-		Known: true, AccountCount: statement.AccountCount,
-		Amount: statement.Balance, Frozen: statement.Frozen, Height: statement.Height,
-		Time: w.config.Network.genesis.GetSlotStart(slot), IncomingTime: account.Balance.IncomingTime,
+	account.Balance.AccountCount = max(account.Balance.AccountCount, statement.AccountCount)
+	account.Reading.IsActive = account.Reading.IsActive || !isOutdated
+	// An own payment can execute between the two parts of every statement, so the requests must not wait for a newer one.
+	if packet != 0 || !isOutdated {
+		w.advanceQueries(packet, statement, w.config.Network.genesis.GetSlotStart(slot))
 	}
-	account.BalanceSentCount, account.Reading.IsActive = statement.Sent.Count, true
-	w.advanceQueries(packet, statement, account.Balance.Time)
 	if !w.book.Synchronized {
 		w.book.Synchronize(packet, statement)
 		account.NeedsLatestList = statement.Sent.Count > 0 || w.book.IsTakingOver()

@@ -3,7 +3,6 @@ package client
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -13,7 +12,7 @@ import (
 type arrivalsReading struct {
 	// Page grows backwards with each page of the reading.
 	ledger.Arrivals
-	networkTime time.Time
+	header chain.Header
 	// packet is the one that the arrivals answer, and incomingFrom is that of queryState before them.
 	packet, incomingFrom uint64
 }
@@ -60,9 +59,9 @@ func (w *wallet) applyArrivals(packet uint64, header certifiedHeader, arrivals *
 		return err
 	}
 	state, networkTime := &w.queries, w.config.Network.genesis.GetSlotStart(header.proof.Header.Slot)
-	reading := &arrivalsReading{*arrivals, networkTime, packet, state.incomingFrom}
+	reading := &arrivalsReading{*arrivals, header.proof.Header, packet, state.incomingFrom}
 	hasGap := arrivals.Page.Start.Count > w.account.IncomingCount
-	isCredited := !hasGap && w.creditArrivals(arrivals, networkTime)
+	isCredited := !hasGap && w.creditArrivals(&reading.header, arrivals)
 	w.clock.addAnchor(clockAnchor{arrivals.Height, header.proof.Header.Slot})
 	if w.startSearch(end, arrivals.Height); w.failure != nil {
 		return w.failure
@@ -90,7 +89,7 @@ func (w *wallet) extendArrivals(page *ledger.Page) (isGapClosed, isCredited bool
 	if page.Start.Count > w.account.IncomingCount {
 		return false, false
 	}
-	return true, w.creditArrivals(&reading.Arrivals, reading.networkTime)
+	return true, w.creditArrivals(&reading.header, &reading.Arrivals)
 }
 
 // endArrivals ends the requests that reading answers, and keeps the others.
@@ -129,31 +128,4 @@ func (w *wallet) noteBacklog(sent *sentRequest, data []byte) {
 	if answer, err := ledger.OpenAnswerWithViewKey(w.key, w.viewKey, data); err == nil && answer.Statement != nil {
 		w.queries.isBehind = answer.Statement.Received.Count > w.account.IncomingCount
 	}
-}
-
-// maxStatementAge is the number of blocks after a statement for which arrivals alone keep the balance current. They do
-// not prove whether the account is frozen.
-const maxStatementAge = 60
-
-// creditArrivals advances the balance to the height of arrivals, and reports whether it is then known at that height or later.
-func (w *wallet) creditArrivals(arrivals *ledger.Arrivals, networkTime time.Time) bool {
-	balance := &w.account.Balance
-	// A carried code or another wallet may have paid since the balance was proven.
-	mayLackPayment := arrivals.Height > balance.Height && arrivals.SentCount != w.account.BalanceSentCount
-	if !balance.Known || mayLackPayment || arrivals.Height > w.account.ViewKeyHeight+maxStatementAge || balance.Height < w.account.IncomingHeight {
-		return false
-	}
-	for _, entry := range arrivals.Page.Received {
-		switch {
-		case entry.Height <= balance.Height:
-		case entry.Sender == ledger.RedemptionAccount || entry.Sender == ledger.ReversalAccount:
-			balance.subtract(entry.Amount)
-		default:
-			balance.Amount += entry.Amount
-		}
-	}
-	if w.stageAccount(); arrivals.Height > balance.Height {
-		balance.Height, balance.Time = arrivals.Height, networkTime
-	}
-	return balance.Known
 }

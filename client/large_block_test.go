@@ -3,11 +3,9 @@ package client
 import (
 	"crypto/ed25519"
 	"encoding/binary"
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/lab/phonenet"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/merkle"
@@ -38,12 +36,11 @@ func (n *testNetwork) fillBlocks() {
 	n.Update(func() { n.BuildFiller = buildFiller })
 }
 
-// An own payment executes between the two parts of the statement. The wallet ends the request with the outdated statement
-// and does not adopt its balance, and the confirmations have no sealed balance.
-func TestKnownIssueBalanceCheckOfABusyWalletInLargeBlocksKeepsTheOldBalance(t *testing.T) {
+// An own payment executes between the two parts of the statement, and the confirmations have no sealed balance.
+func TestBalanceCheckOfABusyWalletInLargeBlocksGetsTheNewBalance(t *testing.T) {
 	const arrivalAmount, maxSlotCount = 50_000, 20
 	runWithAccounts(t, largeAccountCount, func(n *testNetwork) {
-		time.Sleep(2 * slotLength) // After a statement of height 0, the wallet opens no sealed balance in blocks of any size.
+		time.Sleep(2 * slotLength)
 		seller := n.connectPhone(0, lossless).checkBalance()
 		n.connectPhone(1, lossless).payAndConfirm("arrival", newOutput(0, arrivalAmount))
 		arrivalHeight := n.State.GetSummary().Height
@@ -57,11 +54,23 @@ func TestKnownIssueBalanceCheckOfABusyWalletInLargeBlocksKeepsTheOldBalance(t *t
 			seller.pay(seller.NewKey(), newOutput(2, 1))
 			time.Sleep(slotLength)
 		}
-		var violation error
 		if balance := seller.GetBalance(); balance.Height < arrivalHeight || balance.Amount <= openingBalance {
-			violation = fmt.Errorf("the request ends with the balance %d of height %d, expected one with the %d that arrived by height %d",
+			n.t.Errorf("the request ends with the balance %d of height %d, expected one with the %d that arrived by height %d",
 				balance.Amount, balance.Height, arrivalAmount, arrivalHeight)
 		}
-		knownissue.ExpectFailure(n.t, violation)
+	})
+}
+
+func TestStatementOfHeightZeroOpensSealedBalances(t *testing.T) {
+	runWithAccounts(t, largeAccountCount, func(n *testNetwork) {
+		n.Update(func() { n.IsHalted = true })
+		seller := n.connectPhone(0, lossless).checkBalance()
+		if height := seller.GetBalance().Height; height != 0 {
+			n.t.Fatalf("the statement has height %d, expected 0", height)
+		}
+		n.Update(func() { n.IsHalted = false })
+		n.connectPhone(1, lossless).payAndConfirm("arrival", newOutput(0, 100))
+		seller.payAndConfirm("own", newOutput(2, 1))
+		seller.expectBalance(openingBalance + 99)
 	})
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"fmt"
 	"maps"
@@ -47,6 +48,7 @@ func (w *wallet) load(records map[string][]byte) error {
 			l.record.Number, credentials.Account)
 	}
 	w.account = l.record.accountState
+	w.account.DebitLog = cmp.Or(w.account.DebitLog, &debitLog{FirstIndex: l.record.ProvenCount})
 	w.deriveVolatileState()
 	config := orderbook.Config{
 		ChainID: w.config.Network.genesis.ID(), Key: w.key, Outbox: &w.outbox, EncodeCode: w.encodePaymentCode,

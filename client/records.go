@@ -67,11 +67,13 @@ type accountState struct {
 	CommitTime time.Duration `json:"commit_ns,omitempty"`
 
 	Balance Balance `json:"balance"`
-	// BalanceSentCount is the length of the sent history in the statement that Balance comes from.
+	// BalanceSentCount is the length of the sent history at Balance.Height.
 	BalanceSentCount uint64 `json:"balance_sent_count,omitempty"`
+	// DebitLog is nil only in the record of an earlier release.
+	DebitLog *debitLog `json:"debit_log,omitempty"`
 	// ViewKey is the account key followed by its verified view key, or empty.
 	ViewKey []byte `json:"view_key,omitempty"`
-	// ViewKeyHeight is that of the latest statement that had ViewKey, or 0.
+	// ViewKeyHeight is at most that of the latest statement that had ViewKey.
 	ViewKeyHeight uint64 `json:"view_key_height,omitempty"`
 	// IncomingCount and IncomingHeight are those of the statement at Balance.IncomingTime.
 	IncomingCount  uint64 `json:"incoming_count,omitempty"`

@@ -43,7 +43,7 @@ func (w *wallet) applySentPage(packet uint64, proven provenPage, isNew bool) (is
 	for _, execution := range result.Executions {
 		w.subtractPaid(result.Page.Start.Count+uint64(execution.Offset), execution)
 		if w.stageReceipt(&proven, execution); execution.Offset == len(proven.page.Sent)-1 {
-			w.adoptSealedBalance(proven.header, proven.proof)
+			w.adoptSealedBalance(&proven.header.proof.Header, proven.proof)
 		}
 	}
 	if w.book.IsReplaced && !wasReplaced {
@@ -60,39 +60,6 @@ func (w *wallet) applySentPage(packet uint64, proven provenPage, isNew bool) (is
 		w.account.NeedsScan = false
 	}
 	return result.IsComplete
-}
-
-// subtractPaid corrects a balance that was proven before the sent entry at index. If the payment exceeds that
-// balance, unknown payments have come in. A payout's rows are not paid from the balance.
-func (w *wallet) subtractPaid(index uint64, execution orderbook.Execution) {
-	contents, _ := execution.Transaction.Decode()
-	if index < w.account.BalanceSentCount || contents.Kind == ledger.KindPayout {
-		return
-	}
-	for rowIndex, output := range contents.Outputs {
-		if execution.Outcomes[rowIndex] == ledger.OutcomeConfirmed {
-			w.account.Balance.subtract(output.Amount)
-		}
-	}
-}
-
-// adoptSealedBalance takes the balance from a verified proof of an own entry, if the wallet has the view key that sealed it.
-func (w *wallet) adoptSealedBalance(header certifiedHeader, proof *ledger.AccountProof) {
-	account, proven := &w.account, &header.proof.Header
-	isKeyKnown := account.ViewKey != nil && account.ViewKeyHeight > 0 && ledger.KeepsViewKey(w.book.Number, account.ViewKeyHeight, proven.Height)
-	if proof.Item == nil || proof.Item.SealedBalance == nil || !isKeyKnown || proven.Height < account.Balance.Height || proof.Sent.Count < w.book.ProvenCount {
-		return
-	}
-	balance := &account.Balance
-	balance.Amount, balance.Frozen = proof.Item.OpenBalance(proven.AccountRoot, w.viewKey)
-	balance.Known, balance.Height, balance.Time = true, proven.Height, w.config.Network.genesis.GetSlotStart(proven.Slot)
-	account.BalanceSentCount = proof.Sent.Count
-	w.clock.addAnchor(clockAnchor{proven.Height, proven.Slot})
-}
-
-func (b *Balance) subtract(amount uint64) {
-	b.Known = b.Known && amount <= b.Amount
-	b.Amount -= min(amount, b.Amount)
 }
 
 // completePage gives a verified confirmation that lacks its accumulator the one that the wallet's own entries lead to. It

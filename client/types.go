@@ -176,7 +176,7 @@ type Payment struct {
 }
 
 // Balance is the account's state as last proven against a certified header, less the payments proven since. The proof of an
-// incoming payment adds its amount and advances Height if it also proves that the account has sent nothing since.
+// incoming payment adds its amount and advances Height if it also proves that the account has sent no other payment since.
 type Balance struct {
 	// Known is false until the first proof.
 	Known bool `json:"known"`

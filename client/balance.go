@@ -1,0 +1,135 @@
+package client
+
+import (
+	"slices"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/wallet/orderbook"
+)
+
+// Invariant: Balance.Amount is the ledger's balance at Balance.Height, less the own payments that are proven to follow it.
+// Statements, sealed balances and arrivals advance the height in any order, since the wallet records those payments.
+
+const (
+	// maxDebits covers two transactions in each of the 32 blocks for which an exit serves a statement's second part.
+	maxDebits = 64
+	// maxStatementAge is the number of blocks after a statement for which arrivals alone keep the balance current. They do
+	// not prove whether the account is frozen.
+	maxStatementAge = 60
+)
+
+// debitLog holds the latest own sent entries that Balance.Amount has subtracted.
+type debitLog struct {
+	// FirstIndex is the index in the sent history from which Debits is complete.
+	FirstIndex uint64  `json:"first_index,omitempty"`
+	Debits     []debit `json:"debits,omitempty"`
+}
+
+// debit is what the sent entry at Index has taken from the balance.
+type debit struct {
+	Index  uint64 `json:"index"`
+	Amount uint64 `json:"amount"`
+}
+
+func (l *debitLog) addDebit(added debit) {
+	if l.Debits = append(l.Debits, added); len(l.Debits) > maxDebits {
+		l.trimBefore(l.Debits[0].Index + 1)
+	}
+}
+
+func (l *debitLog) trimBefore(index uint64) {
+	l.FirstIndex = max(l.FirstIndex, index)
+	l.Debits = slices.DeleteFunc(l.Debits, func(recorded debit) bool { return recorded.Index < l.FirstIndex })
+}
+
+// hasEntries reports whether the log has every sent entry from startIndex up to endIndex.
+func (l *debitLog) hasEntries(startIndex, endIndex uint64) bool {
+	for _, recorded := range l.Debits {
+		if recorded.Index < endIndex {
+			startIndex++
+		}
+	}
+	return startIndex == endIndex
+}
+
+func (b *Balance) subtract(amount uint64) {
+	b.Known = b.Known && amount <= b.Amount
+	b.Amount -= min(amount, b.Amount)
+}
+
+// subtractPaid corrects a balance that was proven before the sent entry at index. If the payment exceeds that
+// balance, unknown payments have come in. A payout's rows are not paid from the balance.
+func (w *wallet) subtractPaid(index uint64, execution orderbook.Execution) {
+	if index < w.account.BalanceSentCount {
+		return
+	}
+	contents, _ := execution.Transaction.Decode()
+	paid := debit{Index: index}
+	for rowIndex, output := range contents.Outputs {
+		if contents.Kind != ledger.KindPayout && execution.Outcomes[rowIndex] == ledger.OutcomeConfirmed {
+			paid.Amount += output.Amount
+		}
+	}
+	w.account.Balance.subtract(paid.Amount)
+	w.account.DebitLog.addDebit(paid)
+}
+
+// adoptBalance takes the account's state after the block of header, unless the wallet has a later one. It reports whether
+// the balance is then of that block or a later one.
+func (w *wallet) adoptBalance(header *chain.Header, amount uint64, isFrozen bool, sentCount uint64) bool {
+	balance, log := &w.account.Balance, w.account.DebitLog
+	if header.Height < balance.Height || sentCount < log.FirstIndex {
+		return header.Height < balance.Height
+	}
+	balance.Known, balance.Amount, balance.Frozen = true, amount, isFrozen
+	w.advanceBalance(header, sentCount)
+	for _, later := range log.Debits {
+		balance.subtract(later.Amount)
+	}
+	return true
+}
+
+// advanceBalance dates the balance by header, after whose block the sent history has sentCount entries.
+func (w *wallet) advanceBalance(header *chain.Header, sentCount uint64) {
+	account := &w.account
+	account.Balance.Height, account.Balance.Time = header.Height, w.config.Network.genesis.GetSlotStart(header.Slot)
+	account.BalanceSentCount = sentCount
+	account.DebitLog.trimBefore(sentCount)
+	w.clock.addAnchor(clockAnchor{header.Height, header.Slot})
+	w.stageAccount()
+}
+
+// adoptSealedBalance takes the balance from a verified proof of an own entry, if the wallet has the view key that sealed it.
+func (w *wallet) adoptSealedBalance(header *chain.Header, proof *ledger.AccountProof) {
+	isKeyKnown := w.account.ViewKey != nil && ledger.KeepsViewKey(w.book.Number, w.account.ViewKeyHeight, header.Height)
+	if isKeyKnown && proof.Item != nil && proof.Item.SealedBalance != nil {
+		amount, isFrozen := proof.Item.OpenBalance(header.AccountRoot, w.viewKey)
+		w.adoptBalance(header, amount, isFrozen, proof.Sent.Count)
+	}
+}
+
+// creditArrivals advances the balance to arrivals, which header proves, and reports whether it is then known at that height or later.
+func (w *wallet) creditArrivals(header *chain.Header, arrivals *ledger.Arrivals) bool {
+	account, balance := &w.account, &w.account.Balance
+	if !balance.Known || arrivals.Height > account.ViewKeyHeight+maxStatementAge || balance.Height < account.IncomingHeight {
+		return false
+	}
+	if arrivals.Height <= balance.Height {
+		return true
+	}
+	if !account.DebitLog.hasEntries(account.BalanceSentCount, arrivals.SentCount) {
+		return false // A carried code or another wallet may have paid since the balance was proven.
+	}
+	for _, entry := range arrivals.Page.Received {
+		switch {
+		case entry.Height <= balance.Height:
+		case entry.Sender == ledger.RedemptionAccount || entry.Sender == ledger.ReversalAccount:
+			balance.subtract(entry.Amount)
+		default:
+			balance.Amount += entry.Amount
+		}
+	}
+	w.advanceBalance(header, arrivals.SentCount)
+	return balance.Known
+}
