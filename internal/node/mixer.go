@@ -28,6 +28,7 @@ func (n *Node) createMixer() *mix.Mixer {
 			}
 		},
 		SendsProbes:       true,
+		DrawOnionLoss:     n.environment.DrawOnionLoss,
 		IsRelayingToExits: func() bool { return n.transport.mesh.IsSending(egress.ClassExitShard) },
 		GetPhoneBacklog:   func() int { return n.transport.scheduler.GetQueuedBytes(egress.ClassMix) },
 		ListPhones:        n.transport.listPhones, Answer: n.answerFromCommitted, IsFetching: n.pages.isFetching,

@@ -24,6 +24,8 @@ const (
 type Degradation struct {
 	InboundLoss  float64 `json:"inbound_loss"`
 	OutboundLoss float64 `json:"outbound_loss"`
+	// OnionLoss is the share of the received onions that the mix discards.
+	OnionLoss float64 `json:"onion_loss"`
 	// AddedDelay applies to the datagrams that the validator sends, and keeps their order.
 	AddedDelay time.Duration `json:"added_delay_ns"`
 	SyncDelay  time.Duration `json:"sync_delay_ns"`
@@ -68,6 +70,10 @@ func (d *degrader) sumDelays() (added, syncDelay time.Duration) {
 		syncDelay += degradation.SyncDelay
 	}
 	return added, syncDelay
+}
+
+func (d *degrader) drawOnionLoss() bool {
+	return slices.ContainsFunc(d.listDegradations(), func(current Degradation) bool { return rand.Float64() < current.OnionLoss })
 }
 
 // removeLost does not modify batch.

@@ -31,6 +31,21 @@ func TestLossesApplyToTheirDirectionAndCombine(t *testing.T) {
 	}
 }
 
+func TestOnionLossesCombineAndSpareDatagrams(t *testing.T) {
+	var d degrader
+	d.current.Store(&[]Degradation{{OnionLoss: 0.2}, {OnionLoss: 0.5}})
+	batch, lostCount := make([]udp.Datagram, 20_000), 0
+	for range batch {
+		if d.drawOnionLoss() {
+			lostCount++
+		}
+	}
+	lostShare, datagramCount := float64(lostCount)/float64(len(batch)), len(d.removeLost(batch, true))
+	if math.Abs(lostShare-0.6) > 0.03 || datagramCount != len(batch) {
+		t.Fatalf("%.3f of the onions are lost and %d datagrams pass, expected 0.6 and all", lostShare, datagramCount)
+	}
+}
+
 func TestOutagesRepeatAndDelaysKeepTheOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var d degrader

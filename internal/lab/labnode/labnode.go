@@ -73,6 +73,7 @@ func (h Hooks) Install(environment *node.Environment) (err error) {
 		}
 		return socket, nil
 	}
+	environment.DrawOnionLoss = socket.degrader.drawOnionLoss
 	environment.ReadWallClock = func() time.Time { return time.Now().Add(h.ClockSkew) }
 	environment.WrapDataDirectory = func(data vfs.FS) vfs.FS { return degradedFS{data, &socket.degrader, &socket.activity} }
 	if h.RecordsActivity {

@@ -77,6 +77,8 @@ type Config struct {
 	ReadTransition func(epoch uint32) ([]byte, error)
 	// SendsProbes is false only in tests that count packets.
 	SendsProbes bool
+	// DrawOnionLoss is nil outside test networks. It reports whether to discard one received onion.
+	DrawOnionLoss func() bool
 	// UplinkBitsPerSecond paces the frames to phones and bounds the packets per slot.
 	UplinkBitsPerSecond int64
 }
@@ -238,7 +240,7 @@ func (m *Mixer) advanceBatches(now time.Time) time.Time {
 
 func (m *Mixer) dispatchArrivals(now time.Time, arrivals []arrival) {
 	var packets []*arrivedPacket
-	for _, item := range arrivals {
+	for _, item := range m.applyOnionLoss(arrivals) {
 		switch content := item.content.(type) {
 		case message.Uplink:
 			m.countDrop(m.entry.handleUplink(item.at, item.phone, content))

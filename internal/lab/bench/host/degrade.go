@@ -24,7 +24,7 @@ func (r *run) runDegradation(ctx context.Context, t *target, index, rank int) {
 		return nil
 	}
 	degradation := &labnode.Degradation{
-		InboundLoss: fault.InboundLoss, OutboundLoss: fault.OutboundLoss,
+		InboundLoss: fault.InboundLoss, OutboundLoss: fault.OutboundLoss, OnionLoss: fault.OnionLoss,
 		AddedDelay: fault.AddedDelay.Duration(), SyncDelay: fault.SyncDelay.Duration(),
 		Outage: fault.Outage.Duration(), OutagePeriod: fault.OutagePeriod.Duration(), Start: getFirstTime(fault.OutagePeriod),
 	}

@@ -141,6 +141,8 @@ type Fault struct {
 type Degradation struct {
 	InboundLoss  float64 `toml:"inbound_loss,omitempty" json:"inbound_loss,omitempty"`
 	OutboundLoss float64 `toml:"outbound_loss,omitempty" json:"outbound_loss,omitempty"`
+	// OnionLoss is the share of the received onions that the mix discards.
+	OnionLoss float64 `toml:"onion_loss,omitempty" json:"onion_loss,omitempty"`
 	// AddedDelay applies to what the validator sends.
 	AddedDelay Milliseconds `toml:"added_delay_ms,omitempty" json:"added_delay_ms,omitempty"`
 	SyncDelay  Milliseconds `toml:"fsync_ms,omitempty" json:"fsync_ms,omitempty"`

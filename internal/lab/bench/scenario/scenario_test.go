@@ -121,6 +121,7 @@ func TestDegradeKeysAreValidatedAndSurviveEncoding(t *testing.T) {
 	for keys, expected := range map[string]string{
 		"action = 'degrade'":                     "needs inbound_loss",
 		"action = 'degrade'\noutbound_loss = 30": "outbound_loss is 30",
+		"action = 'degrade'\nonion_loss = 1.5":   "onion_loss is 1.5",
 		"action = 'degrade'\nstall_ms = 500":     "stall_period_ms is 0",
 		"action = 'kill'\nfsync_ms = 500":        "fsync_ms=500 applies only to degrade",
 	} {

@@ -158,9 +158,10 @@ func (v *validation) checkFault(prefix string, fault Fault, s *Scenario) {
 func (v *validation) checkDegradation(prefix string, d Degradation) {
 	const maxMilliseconds, minPeriod = 1000 * maxSeconds, 10
 	v.require(d != Degradation{},
-		"%saction degrade needs inbound_loss, outbound_loss, added_delay_ms, fsync_ms, stall_ms or outage_ms", prefix)
+		"%saction degrade needs inbound_loss, outbound_loss, onion_loss, added_delay_ms, fsync_ms, stall_ms or outage_ms", prefix)
 	v.requireRange(prefix+"inbound_loss", d.InboundLoss, 0, 1)
 	v.requireRange(prefix+"outbound_loss", d.OutboundLoss, 0, 1)
+	v.requireRange(prefix+"onion_loss", d.OnionLoss, 0, 1)
 	v.requireRange(prefix+"added_delay_ms", float64(d.AddedDelay), 0, maxMilliseconds)
 	v.requireRange(prefix+"fsync_ms", float64(d.SyncDelay), 0, maxMilliseconds)
 	checkPeriodic := func(name string, length, period Milliseconds) {

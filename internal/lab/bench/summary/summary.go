@@ -169,6 +169,9 @@ func (s *Summary) String() string {
 		if fault.Action == scenario.ActionDegrade {
 			printGroup("  first three slots", fault.Onset.Group, "; ", fault.Degradation)
 			printGroup("  from the fourth slot", fault.Sustained.Group)
+			if fault.OnionLoss > 0 {
+				printGroup("  from the seventh slot", fault.Settled.Group)
+			}
 		}
 	}
 	for _, halt := range s.Halts {

@@ -14,6 +14,8 @@ const (
 	afterFaultMs  = 30_000
 	// onsetSlotCount slots may pass before the network has excluded a fault's targets.
 	onsetSlotCount = 3
+	// detectionSlotCount slots may pass before the routes avoid a mix that discards onions.
+	detectionSlotCount = 6
 )
 
 // Window summarizes the payments offered from StartMs up to EndMs.
@@ -44,6 +46,8 @@ type FaultWindow struct {
 	// their way. Sustained holds those from then until the fault is undone.
 	Onset     Window `json:"first_three_slots"`
 	Sustained Window `json:"from_fourth_slot"`
+	// Settled is the part of Sustained from the seventh slot on. It ends a slot before a later fault starts.
+	Settled Window `json:"from_seventh_slot"`
 }
 
 func (w FaultWindow) formatName() string {
@@ -95,7 +99,14 @@ func (input *Input) summarizeFaults() []FaultWindow {
 			endMs = max(atMs, input.Payments[len(input.Payments)-1].OfferedMs+1)
 		}
 		onsetEndMs := min(atMs+onsetSlotCount*input.SlotMs, endMs)
+		settledEndMs := endMs
+		for _, other := range input.Scenario.Faults {
+			if otherMs := other.At.Duration().Milliseconds(); otherMs > atMs {
+				settledEndMs = min(settledEndMs, otherMs-input.SlotMs)
+			}
+		}
 		windows = append(windows, FaultWindow{
+			Settled:     input.summarizeWindow(min(atMs+detectionSlotCount*input.SlotMs, settledEndMs), settledEndMs),
 			Degradation: fault.Degradation,
 			Onset:       input.summarizeWindow(atMs-input.SlotMs, onsetEndMs), Sustained: input.summarizeWindow(onsetEndMs, endMs),
 			Action: fault.Action, Window: input.summarizeWindow(atMs-beforeFaultMs, atMs+afterFaultMs),
