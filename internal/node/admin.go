@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -20,7 +21,8 @@ const (
 	maxAdminHeaderSize   = 16 << 10
 	maxAdminElementCount = 16 * chain.MaxValidators
 	// maxAdminConnections leaves the process's file descriptors to the data directory.
-	maxAdminConnections = 64
+	maxAdminConnections  = 64
+	adminFallbackPattern = "/"
 )
 
 // serveAdmin serves the operator's endpoints.
@@ -28,6 +30,10 @@ func (n *Node) serveAdmin(ctx context.Context) error {
 	listener, err := n.environment.ListenTCP(n.config.AdminAddress)
 	if err != nil {
 		return fmt.Errorf("admin_address: %w", err)
+	}
+	token, err := createAdminToken(n.directory)
+	if err != nil {
+		return errors.Join(err, listener.Close())
 	}
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET /{$}", func(response http.ResponseWriter, _ *http.Request) {
@@ -56,10 +62,11 @@ func (n *Node) serveAdmin(ctx context.Context) error {
 	routes.HandleFunc("PUT /roster", n.handleRosterChange)
 	n.addRestartRoutes(routes)
 	if fallback := n.environment.AdminFallback; fallback != nil {
-		routes.Handle("/", fallback)
+		routes.Handle(adminFallbackPattern, fallback)
 	}
 	server := &http.Server{
-		Handler: http.MaxBytesHandler(routes, maxAdminBodySize), ConnState: connlimit.NewHook(maxAdminConnections),
+		Handler:           http.MaxBytesHandler(guardAdmin(routes, token, n.config.AdminHosts), maxAdminBodySize),
+		ConnState:         connlimit.NewHook(maxAdminConnections),
 		ReadHeaderTimeout: adminTimeout, IdleTimeout: adminIdleTimeout, MaxHeaderBytes: maxAdminHeaderSize,
 	}
 	context.AfterFunc(ctx, func() { _ = server.Close() })
@@ -72,7 +79,7 @@ func (n *Node) serveAdmin(ctx context.Context) error {
 // SkipHistoryCheckParameter is the query parameter of PUT /roster that skips history.Service.CheckRoster.
 const SkipHistoryCheckParameter = "skip_history_check"
 
-// handleRosterChange offers a change to the proposers. Its signatures are its only authorization.
+// handleRosterChange offers a change to the proposers.
 func (n *Node) handleRosterChange(response http.ResponseWriter, request *http.Request) {
 	var change chain.CertifiedChange
 	body, err := io.ReadAll(request.Body)

@@ -21,10 +21,12 @@ const configFormat = 1
 type Config struct {
 	Format       int     `toml:"format"`
 	Listen       string  `toml:"listen" comment:"UDP address for validators and phones, and TCP address for phones whose networks block UDP."`
-	AdminAddress string  `toml:"admin_address" comment:"Status page, metrics and health checks. It has no authentication, so keep it on loopback."`
+	AdminAddress string  `toml:"admin_address" comment:"Status page, metrics and health checks. Reading needs no token and nothing is encrypted, so keep it on loopback."`
 	APIAddress   string  `toml:"api_address" comment:"TCP address of the office API, for callers with a role key. Empty turns it off."`
 	UplinkMbit   float64 `toml:"uplink_mbit_s" comment:"Upload rate of this host's link. Sending is paced just below it."`
 	FullHistory  bool    `toml:"full_history,omitempty" comment:"Keep every block whole, as an auditor may, and not only a share of the old ones."`
+	// AdminHosts holds the host names under which AdminAddress may be read, besides localhost and IP addresses.
+	AdminHosts []string `toml:"admin_hosts,omitempty"`
 	// MaxDatagramSize is the largest UDP payload that path MTU discovery tries towards other validators; 0 fits
 	// an MTU of 1,500 B. A larger value saves CPU on links that carry it. See journal/separate-machines.md.
 	MaxDatagramSize int `toml:"max_datagram_size,omitempty"`

@@ -66,12 +66,25 @@ func (a Admin) callWithTimeout(
 	if err != nil {
 		return err
 	}
+	return a.sendRequest(request, result)
+}
+
+// sendRequest adds the admin token to any request but a GET, and decodes the response into result.
+func (a Admin) sendRequest(request *http.Request, result any) error {
+	if request.Method != http.MethodGet {
+		token, err := node.ReadAdminToken(a.directory)
+		if err != nil {
+			return err
+		}
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
 	response, err := a.Client.Do(request)
 	if err != nil {
 		return fmt.Errorf("no validator answers at admin_address %s: %w", a.address, err)
 	}
 	defer response.Body.Close()
-	if body, err = io.ReadAll(io.LimitReader(response.Body, maxResponseSize)); err != nil {
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxResponseSize))
+	if err != nil {
 		return err
 	}
 	if response.StatusCode != http.StatusOK {

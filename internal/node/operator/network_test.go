@@ -131,8 +131,8 @@ func TestRestartResumesANetworkThatLostHalfOfItsDisks(t *testing.T) {
 		response, err := n.HTTPClient.Do(request)
 		n.RequireNoError(err)
 		body, _ := io.ReadAll(response.Body)
-		if n.RequireNoError(response.Body.Close()); !strings.Contains(string(body), "not signed with this validator's vote key") {
-			t.Fatalf("an approval without the key returned %q", body)
+		if n.RequireNoError(response.Body.Close()); !strings.Contains(string(body), "the admin token is missing") {
+			t.Fatalf("an approval without the token returned %q", body)
 		}
 
 		// One intact validator is less than a third, so the wiped ones do not vote yet.

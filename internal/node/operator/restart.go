@@ -16,13 +16,10 @@ import (
 
 // ApproveRestart has the validator stop its ordinary votes and vote for a restart at height.
 func (a Admin) ApproveRestart(ctx context.Context, height uint64) error {
-	status, statusErr := a.GetStatus(ctx)
-	key, keyErr := node.LoadVoteKey(a.directory)
-	if err := cmp.Or(statusErr, keyErr); err != nil {
+	if _, err := a.GetStatus(ctx); err != nil {
 		return err
 	}
 	request := node.RestartRequest{Height: height, DiskIsCurrent: a.AttestsDisk, AbandonsOtherChain: a.AbandonsOtherChain}
-	request.Authorization = key.Sign(request.BuildSignBytes(status.ChainID))
 	return a.call(ctx, http.MethodPost, "/restart", request, new(string))
 }
 
