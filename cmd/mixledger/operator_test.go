@@ -42,7 +42,7 @@ func TestOperatorCommandsSetUpANetworkAndRefuseMistakes(t *testing.T) {
 		{"genesis verify one", ""},
 		{"genesis install one a", ""},
 		{"genesis install two a", "already belongs to a network"},
-		{"roster submit a a/descriptor.json a/descriptor.json", "unknown field"},
+		{"roster code a", ""},
 	} {
 		err := runCommandLine(t, step.commandLine)
 		if (err == nil) != (step.expectedError == "") || !strings.Contains(fmt.Sprint(err), step.expectedError) {

@@ -1,119 +1,188 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"path/filepath"
 
-	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/node"
 	"github.com/bilvana/mixledger/internal/node/operator"
+	"github.com/bilvana/mixledger/internal/node/rostertext"
 )
 
 type rosterCommands struct {
-	Show    rosterShowCommand    `cmd:"" help:"List the validators and the protocol parameters."`
-	Propose rosterProposeCommand `cmd:"" help:"Write a change for the operators to approve."`
-	Approve rosterApproveCommand `cmd:"" help:"Print a change's effect and sign it with this validator's key."`
-	Submit  rosterSubmitCommand  `cmd:"" help:"Submit a change that more than two-thirds of stake approved."`
+	Show      rosterShowCommand      `cmd:"" help:"List the validators and the protocol parameters."`
+	Propose   rosterProposeCommand   `cmd:"" help:"Open a proposal for the operators to approve."`
+	Proposals rosterProposalsCommand `cmd:"" help:"Print the open proposals with their effect, and recent outcomes."`
+	Approve   rosterApproveCommand   `cmd:"" help:"Approve a proposal."`
+	Withdraw  rosterWithdrawCommand  `cmd:"" help:"Withdraw your approval of a proposal."`
+	Cancel    rosterCancelCommand    `cmd:"" help:"Close a proposal that you opened."`
+	Move      rosterMoveCommand      `cmd:"" help:"Change this validator's public address, without approvals."`
+	Code      rosterCodeCommand      `cmd:"" help:"Print the join code with which a member proposes this validator."`
 }
 
-// runningValidator is the first argument of every roster command.
+// runningValidator is the first argument of the commands that call a validator.
 type runningValidator struct {
 	Directory string `arg:"" help:"Directory of your running validator."`
-}
-
-func (v runningValidator) getRoster(ctx context.Context) (*chain.Roster, error) {
-	admin, err := operator.NewAdmin(v.Directory)
-	if err != nil {
-		return nil, err
-	}
-	return admin.GetRoster(ctx)
 }
 
 type rosterShowCommand struct{ runningValidator }
 
 func (c *rosterShowCommand) Run(ctx context.Context) error {
-	roster, err := c.getRoster(ctx)
+	admin, err := operator.NewAdmin(c.Directory)
+	if err != nil {
+		return err
+	}
+	roster, err := admin.GetRoster(ctx)
 	if err == nil {
-		fmt.Fprintf(standardOutput, "roster epoch %d\n%s%s", roster.Epoch, operator.DescribeRoster(roster), operator.DescribeProtocol(roster))
+		fmt.Fprintf(standardOutput, "roster epoch %d\n%s%s", roster.Epoch, rostertext.DescribeRoster(roster), rostertext.DescribeProtocol(roster))
 	}
 	return err
 }
 
 type rosterProposeCommand struct {
 	runningValidator
-	Add        []string          `type:"existingfile" placeholder:"DESCRIPTOR" help:"Add a validator, or replace the keys, address and stake of the one with its name."`
+	Add        []string          `placeholder:"CODE" help:"Add the validator with this join code or descriptor file, or replace the member with its name."`
 	Remove     []string          `placeholder:"NAME" help:"Remove a validator."`
 	Stake      map[string]uint64 `placeholder:"NAME=STAKE" help:"Set a validator's stake."`
+	Address    map[string]string `placeholder:"NAME=HOST:PORT" help:"Set a validator's address."`
+	SlowUplink map[string]bool   `placeholder:"NAME=true|false" help:"Set whether a validator mixes only in reserve."`
 	Parameters string            `type:"existingfile" placeholder:"FILE" help:"JSON object that overrides keys of the current protocol parameters."`
 	Roles      string            `type:"existingfile" placeholder:"FILE" help:"JSON object like roles in genesis.json, which replaces all role keys."`
-	Out        string            `required:"" placeholder:"FILE" help:"File to create."`
+
+	SkipHistoryCheck bool `help:"Remove validators even if they may hold the last copies of old blocks."`
+	DryRun           bool `help:"Print the effect, and open nothing."`
 }
 
 func (c *rosterProposeCommand) Run(ctx context.Context) error {
-	roster, err := c.getRoster(ctx)
+	admin, err := operator.NewAdmin(c.Directory)
 	if err != nil {
 		return err
 	}
-	change, err := operator.BuildChange(roster, operator.ChangeOptions{
-		DescriptorPaths: c.Add, Remove: c.Remove, Stakes: c.Stake, ParametersPath: c.Parameters, RolesPath: c.Roles,
+	roster, err := admin.GetRoster(ctx)
+	if err != nil {
+		return err
+	}
+	proposal, err := operator.BuildProposal(ctx, roster, operator.ProposalOptions{
+		Add: c.Add, Remove: c.Remove, Stakes: c.Stake, Addresses: c.Address, SlowUplinks: c.SlowUplink,
+		ParametersPath: c.Parameters, RolesPath: c.Roles, SkipsHistoryCheck: c.SkipHistoryCheck,
 	})
 	if err != nil {
 		return err
 	}
-	description, err := operator.DescribeChange(roster, change)
+	effect, err := rostertext.DescribeProposal(roster, &proposal)
+	if fmt.Fprint(standardOutput, effect); err != nil || c.DryRun {
+		return err
+	}
+	number, err := admin.Propose(ctx, proposal)
+	if err == nil {
+		fmt.Fprintf(standardOutput, "proposal %d is open. Each operator, you too, approves it with `mixledger roster approve DIRECTORY %[1]d`.\n", number)
+	}
+	return err
+}
+
+type rosterProposalsCommand struct {
+	runningValidator
+	Number uint32 `arg:"" optional:"" help:"Print only this proposal."`
+}
+
+func (c *rosterProposalsCommand) Run(ctx context.Context) error {
+	admin, err := operator.NewAdmin(c.Directory)
 	if err != nil {
 		return err
 	}
-	fmt.Fprint(standardOutput, description)
-	return operator.WriteJSON(c.Out, change)
+	if c.Number != 0 {
+		proposal, err := admin.GetProposal(ctx, c.Number)
+		if err == nil {
+			fmt.Fprint(standardOutput, operator.DescribeProposal(proposal))
+		}
+		return err
+	}
+	proposals, err := admin.ListProposals(ctx)
+	if err == nil && (len(proposals) == 0 || !proposals[0].IsOpen()) {
+		fmt.Fprintln(standardOutput, "no proposal is open")
+	}
+	for _, proposal := range proposals {
+		if fmt.Fprint(standardOutput, operator.DescribeProposal(proposal)); proposal.IsOpen() {
+			fmt.Fprintln(standardOutput)
+		}
+	}
+	return err
 }
 
-type rosterApproveCommand struct {
+// proposalArguments name a proposal.
+type proposalArguments struct {
 	runningValidator
-	Change string `arg:"" type:"existingfile" help:"Change file."`
-	Out    string `placeholder:"FILE" help:"Approval file to create. Without it, nothing is signed."`
+	Number uint32 `arg:"" help:"Number of the proposal."`
 }
+
+type rosterApproveCommand struct{ proposalArguments }
 
 func (c *rosterApproveCommand) Run(ctx context.Context) error {
-	roster, rosterErr := c.getRoster(ctx)
-	change, changeErr := operator.ReadJSON[chain.RosterChange](c.Change)
-	genesis, genesisErr := chain.LoadGenesis(filepath.Join(c.Directory, node.GenesisFile))
-	key, keyErr := node.LoadVoteKey(c.Directory)
-	if err := cmp.Or(rosterErr, changeErr, genesisErr, keyErr); err != nil {
-		return err
+	admin, err := operator.NewAdmin(c.Directory)
+	if err == nil {
+		err = admin.Approve(ctx, c.Number)
 	}
-	description, err := operator.DescribeChange(roster, change)
-	if fmt.Fprint(standardOutput, description); err != nil || c.Out == "" {
-		return err
-	}
-	return operator.WriteJSON(c.Out, operator.Approval{VoteKey: key.PublicKey(), Signature: key.Sign(change.SignBytes(genesis.ID()))})
-}
-
-type rosterSubmitCommand struct {
-	runningValidator
-	Change    string   `arg:"" type:"existingfile" help:"Change file."`
-	Approvals []string `arg:"" type:"existingfile" help:"Approval files."`
-
-	SkipHistoryCheck bool `help:"Remove validators even if they may hold the last copies of old blocks."`
-}
-
-func (c *rosterSubmitCommand) Run(ctx context.Context) error {
-	admin, adminErr := operator.NewAdmin(c.Directory)
-	change, changeErr := operator.ReadJSON[chain.RosterChange](c.Change)
-	approvals, approvalErr := operator.ReadEach[operator.Approval](c.Approvals)
-	if err := cmp.Or(adminErr, changeErr, approvalErr); err != nil {
-		return err
-	}
-	admin.SkipsHistoryCheck = c.SkipHistoryCheck
-	roster, err := admin.SubmitChange(ctx, change, approvals)
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(standardOutput, "roster epoch %d is in force\n", roster.Epoch)
-	if status, err := admin.GetStatus(ctx); err == nil && status.HandoverPending {
-		fmt.Fprintln(standardOutput, "This validator is no longer a member. Keep it running until `mixledger status` says that it is safe to stop.")
+	proposal, err := admin.GetProposal(ctx, c.Number)
+	if err == nil && proposal.IsOpen() {
+		fmt.Fprint(standardOutput, operator.DescribeProposal(proposal))
+		proposal, err = admin.WaitForOutcome(ctx, c.Number)
 	}
-	return nil
+	if err == nil && !proposal.IsOpen() {
+		fmt.Fprint(standardOutput, operator.DescribeProgress(proposal))
+	}
+	return err
+}
+
+type rosterWithdrawCommand struct{ proposalArguments }
+
+func (c *rosterWithdrawCommand) Run(ctx context.Context) error {
+	return c.revokeMotion(ctx, operator.Admin.Withdraw, "proposal %d no longer has this validator's approval\n")
+}
+
+type rosterCancelCommand struct{ proposalArguments }
+
+func (c *rosterCancelCommand) Run(ctx context.Context) error {
+	return c.revokeMotion(ctx, operator.Admin.Cancel, "proposal %d is cancelled\n")
+}
+
+func (c *proposalArguments) revokeMotion(ctx context.Context, revoke func(operator.Admin, context.Context, uint32) error, resultFormat string) error {
+	admin, err := operator.NewAdmin(c.Directory)
+	if err == nil {
+		err = revoke(admin, ctx, c.Number)
+	}
+	if err == nil {
+		fmt.Fprintf(standardOutput, resultFormat, c.Number)
+	}
+	return err
+}
+
+type rosterMoveCommand struct {
+	runningValidator
+	Address string `arg:"" help:"New public UDP address, as HOST:PORT."`
+}
+
+func (c *rosterMoveCommand) Run(ctx context.Context) error {
+	admin, err := operator.NewAdmin(c.Directory)
+	if err == nil {
+		err = admin.MoveAddress(ctx, c.Address)
+	}
+	if err == nil {
+		fmt.Fprintf(standardOutput, "the roster has the address %s\n", c.Address)
+	}
+	return err
+}
+
+type rosterCodeCommand struct {
+	Directory string `arg:"" help:"Node directory, from 'mixledger init'."`
+}
+
+func (c *rosterCodeCommand) Run() error {
+	descriptor, err := node.LoadDescriptor(c.Directory)
+	if err == nil {
+		fmt.Fprintln(standardOutput, rostertext.FormatJoinCode(descriptor))
+	}
+	return err
 }

@@ -11,6 +11,14 @@ const (
 	MaxReportGroups  = 256
 	MaxAnnouncements = 8
 	MaxEvidence      = 4
+	MaxMotions       = 32
+	maxMotionBytes   = 32 << 10
+)
+
+// The flags that follow the evidence in encoded Actions. Formats before 5 have only the first.
+const (
+	hasChangeFlag = 1 << iota
+	hasMotionsFlag
 )
 
 // Actions are the signed statements in a block that change the Directory.
@@ -18,15 +26,21 @@ type Actions struct {
 	Reports  []LivenessReport // with disjoint Signers
 	MixKeys  []MixKeyAnnouncement
 	Evidence []Evidence
-	Change   *CertifiedChange
+	Motions  []Motion
+	Change   *CertifiedChange // applies after Motions
 }
 
 // Append appends the binary form.
 func (a Actions) Append(buffer []byte) []byte {
 	buffer = wire.AppendList(wire.AppendList(wire.AppendList(buffer, a.Reports), a.MixKeys), a.Evidence)
-	buffer = wire.AppendBool(buffer, a.Change != nil)
-	if a.Change != nil {
+	flagsIndex := len(buffer)
+	if buffer = append(buffer, 0); a.Change != nil {
+		buffer[flagsIndex] |= hasChangeFlag
 		buffer = a.Change.Append(buffer)
+	}
+	if len(a.Motions) > 0 {
+		buffer[flagsIndex] |= hasMotionsFlag
+		buffer = wire.AppendList(buffer, a.Motions)
 	}
 	return buffer
 }
@@ -38,8 +52,14 @@ func ReadActions(reader *wire.Reader) Actions {
 		MixKeys:  wire.ReadList(reader, MaxAnnouncements, ReadMixKeyAnnouncement),
 		Evidence: wire.ReadList(reader, MaxEvidence, ReadEvidence),
 	}
-	if reader.Bool() {
+	flags := reader.Bounded(hasChangeFlag | hasMotionsFlag)
+	if flags&hasChangeFlag != 0 {
 		actions.Change = new(ReadCertifiedChange(reader))
+	}
+	if flags&hasMotionsFlag != 0 {
+		if actions.Motions = wire.ReadList(reader, MaxMotions, ReadMotion); len(actions.Motions) == 0 {
+			reader.Fail("actions have an empty motion list")
+		}
 	}
 	return actions
 }

@@ -57,12 +57,18 @@ func (c RosterChange) Append(buffer []byte) []byte {
 		buffer = appendSetting(appendSetting(buffer, c.Parameters), c.Roles)
 		buffer = binary.AppendUvarint(buffer, c.RestartHeight)
 	}
-	buffer = binary.AppendUvarint(buffer, uint64(len(c.Remove)))
-	for _, name := range c.Remove {
+	return wire.AppendList(appendNames(buffer, c.Remove), c.Upsert)
+}
+
+func appendNames(buffer []byte, names []string) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(len(names)))
+	for _, name := range names {
 		buffer = wire.AppendSized(buffer, []byte(name))
 	}
-	return wire.AppendList(buffer, c.Upsert)
+	return buffer
 }
+
+func readName(reader *wire.Reader) string { return string(reader.Sized(maxNameSize)) }
 
 // ReadRosterChange reads a RosterChange.
 func ReadRosterChange(reader *wire.Reader) RosterChange {
@@ -84,7 +90,6 @@ func ReadRosterChange(reader *wire.Reader) RosterChange {
 			reader.Fail("restart at height %d has format %d, expected 3 to %d", c.RestartHeight, c.Format, CurrentFormat)
 		}
 	}
-	readName := func(reader *wire.Reader) string { return string(reader.Sized(maxNameSize)) }
 	c.Remove, c.Upsert = wire.ReadList(reader, maxChangeEntries, readName), wire.ReadList(reader, maxChangeEntries, ReadMember)
 	return c
 }
@@ -101,7 +106,8 @@ func (c RosterChange) SignBytes(chainID Hash) []byte {
 	return BuildSignBytes(chainID, "roster change", c.Append(nil))
 }
 
-// CertifiedChange is a RosterChange that a quorum of the roster before it approved.
+// CertifiedChange is a RosterChange with its authorization: the signatures of a quorum of the roster before it, that
+// of the member which it moves, or none if it carries out an approved proposal or a restart.
 type CertifiedChange struct {
 	Change    RosterChange `json:"change"`
 	Signers   Bitmap       `json:"signers"`
@@ -134,11 +140,8 @@ func (r *Roster) Apply(change RosterChange, height uint64, mixKeyEpoch uint32) (
 		return nil, err
 	}
 	members := slices.Clone(r.Members)
-	findName := func(name string) int {
-		return slices.IndexFunc(members, func(member Member) bool { return member.Name == name })
-	}
 	for _, name := range change.Remove {
-		index := findName(name)
+		index := FindMember(members, name)
 		if index < 0 || name == "" {
 			return nil, fmt.Errorf("validator %q is not a member", name)
 		}
@@ -148,9 +151,9 @@ func (r *Roster) Apply(change RosterChange, height uint64, mixKeyEpoch uint32) (
 		if err := member.Validate(); err != nil {
 			return nil, err
 		}
-		index := findName(member.Name)
+		index := FindMember(members, member.Name)
 		if index < 0 {
-			index = findName("")
+			index = FindMember(members, "")
 		}
 		if index < 0 {
 			index, members = len(members), append(members, Member{})

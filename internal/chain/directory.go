@@ -57,12 +57,16 @@ type Directory struct {
 	Active, Next, Pending MixKeyTable
 	Announced             Bitmap // members with an announcement in Pending
 	Equivocators          Bitmap // members against whom a block holds Evidence
+	Governance            Governance
 }
 
 // Append appends the binary form.
 func (d *Directory) Append(buffer []byte) []byte {
-	buffer = d.Live.Append(d.Roster.Append(buffer))
-	return d.appendTables(buffer)
+	buffer = d.appendTables(d.Live.Append(d.Roster.Append(buffer)))
+	if d.Roster.Format >= Format5 {
+		buffer = d.Governance.Append(buffer)
+	}
+	return buffer
 }
 
 func (d *Directory) appendTables(buffer []byte) []byte {
@@ -72,17 +76,25 @@ func (d *Directory) appendTables(buffer []byte) []byte {
 
 // ReadDirectory reads a Directory of the network of g.
 func (g *Genesis) ReadDirectory(reader *wire.Reader) *Directory {
-	return &Directory{
+	d := &Directory{
 		Roster: g.ReadRoster(reader), Live: ReadBitmap(reader),
 		Active: ReadMixKeyTable(reader), Next: ReadMixKeyTable(reader), Pending: ReadMixKeyTable(reader),
 		Announced: ReadBitmap(reader), Equivocators: ReadBitmap(reader),
 	}
+	if d.Roster != nil && d.Roster.Format >= Format5 {
+		d.Governance = readGovernance(reader)
+	}
+	return d
 }
 
 // Hash returns the value of HeaderExtension.DirectoryHash.
 func (d *Directory) Hash() Hash {
 	rosterHash := d.Roster.hash
-	return ComputeHash("directory", d.appendTables(d.Live.Append(rosterHash[:])))
+	content := d.appendTables(d.Live.Append(rosterHash[:]))
+	if d.Roster.Format >= Format5 {
+		content = d.Governance.appendSummary(content)
+	}
+	return ComputeHash("directory", content)
 }
 
 // FillHeader sets the fields of header that describe the directory.
@@ -124,6 +136,10 @@ func (d *Directory) Apply(scheme Scheme, genesis *Genesis, height uint64, round 
 		next.Active, next.Next, next.Announced = next.Next, next.Pending, Bitmap{}
 		next.Pending.Epoch++
 	}
+	next.Governance.startBlock(height, d.Roster)
+	if err := next.applyMotions(scheme, chainID, d, actions); err != nil {
+		return nil, err
+	}
 	if actions.Change != nil {
 		var roster *Roster
 		var err error
@@ -136,6 +152,11 @@ func (d *Directory) Apply(scheme Scheme, genesis *Genesis, height uint64, round 
 			return nil, err
 		}
 		next.replaceRoster(roster)
+	}
+	if next.Roster.Format >= Format5 {
+		next.finishBlock()
+	} else {
+		next.Governance = Governance{}
 	}
 	return &next, nil
 }
@@ -199,19 +220,19 @@ func (d *Directory) CheckEvidence(scheme Scheme, chainID Hash, evidence Evidence
 
 // CheckChange returns the roster after change, without its ChangeHeight, or an error unless the next block may hold it.
 func (d *Directory) CheckChange(scheme Scheme, chainID Hash, change CertifiedChange) (*Roster, error) {
-	return d.applyChange(scheme, chainID, 0, change)
+	next := *d
+	next.Governance.startBlock(d.Governance.Height+1, d.Roster)
+	return next.applyChange(scheme, chainID, 0, change)
 }
 
+// applyChange returns the roster after change, and records its authorization in d.Governance.
 func (d *Directory) applyChange(scheme Scheme, chainID Hash, height uint64, change CertifiedChange) (*Roster, error) {
 	if change.Change.RestartHeight != 0 {
 		return nil, errors.New("roster change: a restart cannot be proposed")
 	}
 	roster, err := d.Roster.Apply(change.Change, height, d.Active.Epoch)
 	if err == nil {
-		err = d.Roster.VerifyQuorum(scheme, change.Signers, change.Change.SignBytes(chainID), change.Signature)
-	}
-	if err == nil && change.Change.Upgrade != nil {
-		err = d.CheckUpgradeSigners(change.Signers)
+		err = d.useAuthorization(scheme, chainID, change)
 	}
 	if err == nil {
 		err = VerifyPossessions(scheme, change.Change.Upsert)
@@ -220,6 +241,35 @@ func (d *Directory) applyChange(scheme Scheme, chainID Hash, height uint64, chan
 		return nil, fmt.Errorf("roster change: %w", err)
 	}
 	return roster, nil
+}
+
+// useAuthorization returns an error unless change is authorized. It closes the proposal that change carries out, or
+// charges a move to its rate limits.
+func (d *Directory) useAuthorization(scheme Scheme, chainID Hash, change CertifiedChange) error {
+	if change.Signers == (Bitmap{}) && change.Signature == (Signature{}) {
+		if !d.useApprovals(change.Change) {
+			return errors.New("no approved proposal has this effect")
+		}
+		return nil
+	}
+	if change.Change.Upgrade != nil {
+		if err := d.CheckUpgradeSigners(change.Signers); err != nil {
+			return err
+		}
+	}
+	message := change.Change.SignBytes(chainID)
+	id, isMove := d.Roster.FindMover(change)
+	if !isMove || d.Roster.IsQuorum(d.Roster.Members[id].Stake) {
+		return d.Roster.VerifyQuorum(scheme, change.Signers, message, change.Signature)
+	}
+	if err := d.CheckMoveRate(id); err != nil {
+		return err
+	}
+	if !d.Roster.VerifySignature(scheme, id, message, change.Signature) {
+		return fmt.Errorf("move of validator %d has an invalid signature", id)
+	}
+	d.Governance.chargeMove(d.Roster, id)
+	return nil
 }
 
 // checkRestart returns the roster after the change in a restart block. The block's certificate approves it.
@@ -248,5 +298,6 @@ func (d *Directory) replaceRoster(roster *Roster) {
 			d.Live.Clear(id)
 		}
 	}
+	d.Governance.followRoster(d.Roster, roster)
 	d.Roster = roster
 }

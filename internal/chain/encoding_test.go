@@ -34,7 +34,12 @@ func listEncodings(t testing.TB) [][]byte {
 		MixKeys: []chain.MixKeyAnnouncement{network.Announce(t, 1, chain.Key{9})},
 		Change:  network.Approve(t, chain.RosterChange{Remove: []string{"v3"}, Parameters: &network.Genesis.Parameters, Roles: &chain.Roles{}}),
 	}
+	actions.Motions = []chain.Motion{network.SignMotion(t, 0, chain.Motion{Kind: chain.MotionOpen, Proposal: &chain.Proposal{
+		Add: []chain.Member{chaintest.NewValidator("new").Member}, Parameters: chain.ParameterValues{"cohort_count": []byte("2")},
+		Updates: []chain.MemberUpdate{{Name: "v1", HasSlowUplink: new(true)}},
+	}})}
 	network.Commit(t, actions)
+	actions.Motions = append(actions.Motions, network.SignMotion(t, 1, chain.Motion{Kind: chain.MotionApprove, Number: 1}))
 	vote := chain.Vote{Type: chain.Prevote}
 	actions.Reports, actions.Evidence = []chain.LivenessReport{{Suspects: chaintest.NewBitmap(9)}}, []chain.Evidence{{Votes: [2]chain.Vote{vote, vote}}}
 	return [][]byte{

@@ -54,6 +54,8 @@ type Parameters struct {
 	MaxBlockBytes     int    `json:"max_block_bytes"`
 	SnapshotBlocks    uint64 `json:"snapshot_blocks"`
 	MixKeyEpochBlocks uint64 `json:"mix_key_epoch_blocks"`
+	// AbsencePeriod is how long a member is silent before the network proposes its removal; 0 means a week.
+	AbsencePeriod time.Duration `json:"absence_period_ns,omitempty"`
 }
 
 // GetDefaultParameters returns the product's defaults for schedule; the empty Schedule means the default one.
@@ -133,6 +135,7 @@ func (p *Parameters) validateInFormat(format Format) error {
 		{p.CohortCount >= 0 && p.CohortCount <= MaxCohortCount && p.CohortCount&(p.CohortCount-1) == 0, "cohort_count must be a power of two up to 64"},
 		{p.CohortCount == 0 || format >= Format5, "cohort_count needs ledger format 5"},
 		{p.CohortCount <= 1 || p.Schedule == ScheduleSlotted, `cohort_count above 1 needs the schedule "slotted"`},
+		{p.AbsencePeriod == 0 || format >= Format5 && p.AbsencePeriod > 0, "absence_period_ns must not be negative, and needs ledger format 5"},
 		{p.UnconfirmedAfter > 0, "unconfirmed_after_ns must be positive"},
 		{p.CollectorCount >= 0, "collector_count must not be negative"},
 		{p.MaxBlockBytes >= 1<<16 && p.MaxBlockBytes <= 1<<28, "max_block_bytes must be from 64 KiB to 256 MiB"},

@@ -121,15 +121,15 @@ func readProtocol(reader *wire.Reader) Protocol {
 
 // appendSetting appends value as JSON, or an empty string for nil. Hashes cover this encoding, so a field that a
 // later release adds must be omitted when zero.
-func appendSetting[T Parameters | Roles](buffer []byte, value *T) []byte {
+func appendSetting[T Parameters | ParameterValues | Roles](buffer []byte, value *T) []byte {
 	var encoded []byte
 	if value != nil {
-		encoded, _ = json.Marshal(value) // Neither type has a field that can fail.
+		encoded, _ = json.Marshal(value) // Only ParameterValues that did not come from a decoder can fail.
 	}
 	return wire.AppendSized(buffer, encoded)
 }
 
-func readSetting[T Parameters | Roles](reader *wire.Reader) *T {
+func readSetting[T Parameters | ParameterValues | Roles](reader *wire.Reader) *T {
 	encoded, value := reader.Sized(maxSettingSize), new(T)
 	if len(encoded) == 0 {
 		return nil

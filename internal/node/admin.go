@@ -5,12 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/connlimit"
-	"github.com/bilvana/mixledger/internal/base/jsonlimit"
 	"github.com/bilvana/mixledger/internal/chain"
 )
 
@@ -59,7 +57,7 @@ func (n *Node) serveAdmin(ctx context.Context) error {
 	routes.HandleFunc("GET /roster", func(response http.ResponseWriter, _ *http.Request) {
 		writeJSON(response, n.links.Load().Latest)
 	})
-	routes.HandleFunc("PUT /roster", n.handleRosterChange)
+	n.addProposalRoutes(routes)
 	n.addRestartRoutes(routes)
 	if fallback := n.environment.AdminFallback; fallback != nil {
 		routes.Handle(adminFallbackPattern, fallback)
@@ -74,25 +72,6 @@ func (n *Node) serveAdmin(ctx context.Context) error {
 		return ctx.Err()
 	}
 	return err
-}
-
-// SkipHistoryCheckParameter is the query parameter of PUT /roster that skips history.Service.CheckRoster.
-const SkipHistoryCheckParameter = "skip_history_check"
-
-// handleRosterChange offers a change to the proposers.
-func (n *Node) handleRosterChange(response http.ResponseWriter, request *http.Request) {
-	var change chain.CertifiedChange
-	body, err := io.ReadAll(request.Body)
-	if err == nil {
-		err = jsonlimit.Unmarshal(body, maxAdminElementCount, &change)
-	}
-	if err == nil && !n.serving.Load() {
-		err = errNotReady
-	}
-	if err == nil {
-		err = n.submitRosterChange(request.Context(), change, request.URL.Query().Has(SkipHistoryCheckParameter))
-	}
-	writeResult(response, "ok", err)
 }
 
 func writeResult(response http.ResponseWriter, result any, err error) {

@@ -65,16 +65,16 @@ func (n *Node) wasAdmitted(latest *chain.Roster, hasKey func(chain.Member) bool)
 	return slices.ContainsFunc(n.genesis.Members, hasKey)
 }
 
-// checkRetiredKeys returns an error if change, which leaves roster, adds a key that its holder may have erased.
-func (n *Node) checkRetiredKeys(roster *chain.Roster, change chain.RosterChange) error {
-	for _, member := range change.Upsert {
+// checkRetiredKeys returns an error if proposal adds a key that its holder may have erased.
+func (n *Node) checkRetiredKeys(roster *chain.Roster, proposal *chain.Proposal) error {
+	for _, member := range proposal.Add {
 		if n.isRetired(roster, member.VoteKey) {
 			return fmt.Errorf("the vote key of %q was removed earlier, and a removed validator erases it; "+
 				"run `mixledger init` in a new directory, and add that descriptor", member.Name)
 		}
 		// A descriptor holds the first mix key, which only a member that stays in the roster need not use again.
 		hasMixKey := func(other chain.Member) bool { return other.MixKey == member.MixKey }
-		staysMember := !slices.Contains(change.Remove, member.Name) &&
+		staysMember := !slices.Contains(proposal.Remove, member.Name) &&
 			slices.ContainsFunc(roster.Members, func(other chain.Member) bool { return other.Name == member.Name && hasMixKey(other) })
 		if !staysMember && n.wasAdmitted(roster, hasMixKey) {
 			return fmt.Errorf("the mix key of %q has been in the roster before, and a validator erases it at its first rotation; "+

@@ -54,7 +54,7 @@ func TestEndToEndOversizedFilesAreRefused(t *testing.T) {
 	for _, commandLine := range []string{
 		"payout check large", "payout diff large", "payout diff large --genesis large",
 		"bench large --out results", "wallet create --wallet new --genesis large",
-		"roster approve " + m.cluster.Validators[0].Directory + " large",
+		"roster propose " + m.cluster.Validators[0].Directory + " --add large",
 	} {
 		requireText(t, m.runRefusedCommand("%s", commandLine), "larger than the limit")
 	}

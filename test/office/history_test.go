@@ -133,19 +133,11 @@ func (h *historyNetwork) replaceMember(index int, name string) *historyMember {
 	requireNoError(h.t, added.config.Save(added.directory))
 	h.startMember(added)
 
-	approvers := slices.Delete(slices.Clone(h.members), index, index+1)
-	h.runCommand(
-		"roster propose %s --remove %s --add %s/descriptor.json --out %[3]s.json",
-		approvers[0].directory,
-		removed.name,
-		name,
-	)
-	var approvals []string
-	for _, approver := range approvers {
-		approvals = append(approvals, name+"."+approver.name)
-		h.runCommand("roster approve %s %s.json --out %[2]s.%s", approver.directory, name, approver.name)
+	var approvers []string
+	for _, approver := range slices.Delete(slices.Clone(h.members), index, index+1)[:2*len(h.members)/3+1] {
+		approvers = append(approvers, approver.directory)
 	}
-	h.runCommand("roster submit %s %s.json %s", approvers[0].directory, name, strings.Join(approvals, " "))
+	h.changeRoster(fmt.Sprintf("--remove %s --add %s", removed.name, h.runCommand("roster code %s", name)), approvers...)
 	h.members[index] = added
 	return added
 }

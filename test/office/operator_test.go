@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -64,18 +65,16 @@ func (o *operators) waitForText(name, path, expected string) {
 	requireText(o.t, actual, expected)
 }
 
-// changeRoster has the change approved by approvers, of which all but the last are not a quorum.
-func (o *operators) changeRoster(name, flags string, approvers ...string) {
-	o.t.Helper()
-	o.runCommand("roster propose %s %s --out %s.json", approvers[0], flags, name)
-	var approvals []string
-	for _, approver := range approvers {
-		approvals = append(approvals, name+"."+approver)
-		o.runCommand("roster approve %s %s.json --out %[2]s.%[1]s", approver, name)
+// changeRoster has the change proposed, and then approved by approvers, of which all but the last are not a quorum.
+func (m *machine) changeRoster(flags string, approvers ...string) {
+	m.t.Helper()
+	number := regexp.MustCompile(`proposal (\d+) is open`).FindStringSubmatch(m.runCommand("roster propose %s %s", approvers[0], flags))[1]
+	for index, approver := range approvers {
+		output := m.runCommand("roster approve %s %s", approver, number)
+		if strings.Contains(output, "is applied") != (index == len(approvers)-1) {
+			m.t.Fatalf("approval %d of %d printed:\n%s", index+1, len(approvers), output)
+		}
 	}
-	submit := fmt.Sprintf("roster submit %s %s.json ", approvers[0], name)
-	requireText(o.t, o.runRefusedCommand("%s", submit+strings.Join(approvals[:len(approvals)-1], " ")), "not more than two-thirds")
-	requireText(o.t, o.runCommand("%s", submit+strings.Join(approvals, " ")), "is in force")
 }
 
 func startOperators(t *testing.T, names ...string) *operators {
@@ -133,10 +132,12 @@ func TestEndToEndOperatorsReplaceValidators(t *testing.T) {
 	o.startValidator("e")
 	o.waitForText("e", "/readyz", "503")
 	o.runCommand("wallet pay %s 10 --id first --wait 0s --wallet payer", recipient)
-	o.changeRoster("replace", "--remove d --add e/descriptor.json", "a", "b", "c")
+	code := o.runCommand("roster code e")
+	requireText(t, o.runRefusedCommand("roster propose a --add %s%s", code[:len(code)-32], strings.Repeat("0", 32)), "does not match the join code")
+	o.changeRoster("--remove d --add "+code, "a", "b", "c")
 	o.killCommand(o.processes["d"])
 	o.waitForText("e", "/readyz", "200 OK")
-	o.changeRoster("restake", "--stake e=15", "e", "a", "b")
+	o.changeRoster("--stake e=15", "e", "a", "b")
 	requireText(t, o.runCommand("roster show e"), "roster epoch 2")
 
 	// The chain of a restarted validator includes both changes. The recipient has been offline since genesis.

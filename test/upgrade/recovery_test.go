@@ -24,15 +24,24 @@ func (s *site) wipeValidators(names ...string) {
 	s.startProcesses("node %s", names...)
 }
 
-// changeRoster takes a change through three approvals and its submission, and returns its description.
+// changeRoster takes the network's first proposal through three approvals, and returns its description.
 func (s *site) changeRoster(flags string) string {
 	s.t.Helper()
-	description := s.runCommand("roster propose a --out change.json %s", flags)
+	description := s.runCommand("roster propose a %s", flags)
+	s.runCommand("roster approve a 1")
+	s.runCommand("roster approve b 1")
+	s.requireText(s.runCommand("roster approve c 1"), "is applied")
+	return description
+}
+
+// changeRosterByFiles is changeRoster in the releases before format 5.
+func (s *site) changeRosterByFiles(flags string) {
+	s.t.Helper()
+	s.runCommand("roster propose a --out change.json %s", flags)
 	for _, name := range []string{"a", "b", "c"} {
 		s.runCommand("roster approve %s change.json --out %[1]s.change", name)
 	}
 	s.runCommand("roster submit a change.json a.change b.change c.change")
-	return description
 }
 
 func TestEndToEndRecoveryAndParameterChange(t *testing.T) {

@@ -171,7 +171,7 @@ func upgradeUnderLoad(t *testing.T, s *site, old release) {
 	s.runCommand("wallet pay-list half.csv --payout week --id half --wallet dia")
 	p.recordPayment("dia", "ben", "half", 10_00)
 	s.runCommand("office issue %s 5 --proposal open.proposal --key first.key --yes", p.accounts["cem"])
-	s.changeRoster("--stake d=11")
+	s.changeRosterByFiles("--stake d=11")
 	s.runCommand("export chain old.chain --key auditor.key")
 
 	const minConfirmedCount = 6

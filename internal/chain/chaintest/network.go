@@ -125,3 +125,12 @@ func NewBitmap(ids ...chain.ValidatorID) (bitmap chain.Bitmap) {
 	}
 	return bitmap
 }
+
+// SignMotion returns motion as member id signs it after the last block. It fills in the hash of an open proposal.
+func (n *Network) SignMotion(t testing.TB, id chain.ValidatorID, motion chain.Motion) chain.Motion {
+	t.Helper()
+	open, _ := n.Directory.Governance.GetProposal(motion.Number)
+	motion.Validator, motion.Height, motion.Hash = id, n.Proof.Header.Height, open.Hash
+	motion.Signature = n.Sign(t, NewBitmap(id), motion.SignBytes(n.Genesis.ID()))
+	return motion
+}

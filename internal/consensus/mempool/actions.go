@@ -28,6 +28,13 @@ func (p *PendingActions) AddMixKeys(announcements []chain.MixKeyAnnouncement) {
 	p.actions.MixKeys = keys[max(0, len(keys)-chain.MaxAnnouncements):]
 }
 
+// SetMotions replaces the pending motions, unless motions is empty.
+func (p *PendingActions) SetMotions(motions []chain.Motion) {
+	if len(motions) > 0 {
+		p.actions.Motions = slices.Clone(motions)
+	}
+}
+
 // SetChange replaces the pending roster change, unless change is nil.
 func (p *PendingActions) SetChange(change *chain.CertifiedChange) {
 	p.actions.Change = cmp.Or(change, p.actions.Change)
@@ -78,13 +85,17 @@ func (p *PendingActions) SelectValid(v Verifier) (valid chain.Actions, found boo
 		valid.Evidence = append(valid.Evidence, evidence)
 		return false
 	})
+	pending.Motions = slices.DeleteFunc(pending.Motions, func(motion chain.Motion) bool {
+		return directory.CheckMotion(v.Scheme, v.ChainID, motion) != nil
+	})
+	valid.Motions = slices.Clone(pending.Motions)
 	if change := pending.Change; change != nil && change.Change.Epoch <= directory.Roster.Epoch {
 		if _, err := directory.CheckChange(v.Scheme, v.ChainID, *change); err == nil {
 			valid.Change = change
 		}
 		pending.Change = valid.Change
 	}
-	return valid, len(valid.MixKeys) > 0 || len(valid.Evidence) > 0 || valid.Change != nil
+	return valid, len(valid.MixKeys) > 0 || len(valid.Evidence) > 0 || len(valid.Motions) > 0 || valid.Change != nil
 }
 
 // MergeActions adds to accepted what a block has room for of offered. It stops at the first invalid action.
@@ -104,6 +115,14 @@ func (v Verifier) MergeActions(accepted *chain.Actions, offered chain.Actions) e
 				return err
 			}
 			accepted.Evidence = append(accepted.Evidence, evidence)
+		}
+	}
+	for _, motion := range offered.Motions {
+		if chain.CanAddMotion(accepted.Motions, motion) {
+			if err := v.Directory.CheckMotion(v.Scheme, v.ChainID, motion); err != nil {
+				return err
+			}
+			accepted.Motions = append(accepted.Motions, motion)
 		}
 	}
 	if offered.Change != nil && accepted.Change == nil {

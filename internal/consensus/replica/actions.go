@@ -17,6 +17,7 @@ type actionPool struct {
 
 func (p *actionPool) addActions(directory *chain.Directory, actions chain.Actions) {
 	p.pending.AddMixKeys(actions.MixKeys)
+	p.pending.SetMotions(actions.Motions)
 	p.pending.SetChange(actions.Change)
 	for _, evidence := range actions.Evidence {
 		if directory.CheckEvidence(p.config.Scheme, p.chainID, evidence) == nil {

@@ -32,7 +32,7 @@ func (b *actionCollector) selectActions() chain.Actions {
 	actions := b.actions
 	actions.Reports = b.aggregateReports()
 	if actions.Change != nil {
-		// The change was checked alone, and an epoch boundary in this block can still invalidate it.
+		// The change was checked alone, and a withdrawal or an epoch boundary in this block can still invalidate it.
 		if _, err := b.directory.Apply(b.config.Scheme, b.config.Genesis, b.height, uint32(b.number), actions); err != nil {
 			actions.Change = nil
 		}

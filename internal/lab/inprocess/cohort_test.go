@@ -16,8 +16,8 @@ func TestSplitAndMergeOfCohortsKeepEachPhonesRateAndLoseNoPacket(t *testing.T) {
 	Run(t, 6, func(t *testing.T, n *Network) {
 		phones := n.openPhones(40)
 		for _, cohortCount := range []int{16, 2, 1} {
-			parameters := n.Genesis.Parameters
-			parameters.CohortCount = cohortCount
+			parameters, number := n.Genesis.Parameters, n.OpenProposal(0, setParameter("cohort_count", cohortCount))
+			n.ApproveProposal(number, n.listValidators()...) // The change is in the next block.
 			time.Sleep(5*time.Second - n.getSlotOffset())
 			startedAt, payloadCount := time.Now(), n.countPayloadFrames()
 			for index, phone := range phones {
@@ -27,7 +27,7 @@ func TestSplitAndMergeOfCohortsKeepEachPhonesRateAndLoseNoPacket(t *testing.T) {
 				})
 				n.RequireNoError(err)
 			}
-			n.submitChange(chain.RosterChange{Parameters: &parameters})
+			n.WaitForProposalState(0, number, chain.ProposalApplied)
 			for _, phone := range phones {
 				n.WaitForConfirmation(phone, fmt.Sprint(cohortCount))
 			}

@@ -1,7 +1,6 @@
 package inprocess
 
 import (
-	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -19,7 +18,7 @@ import (
 	"github.com/bilvana/mixledger/internal/transport/udp"
 )
 
-func TestRemovalThatWasAcceptedInAHaltWaitsUntilTheHistoryIsRepaired(t *testing.T) {
+func TestRemovalThatWasApprovedBeforeAHaltWaitsUntilTheHistoryIsRepaired(t *testing.T) {
 	const removedIndex = 3
 	parameters := chain.GetDefaultParameters("")
 	parameters.SnapshotBlocks = 10
@@ -35,18 +34,15 @@ func TestRemovalThatWasAcceptedInAHaltWaitsUntilTheHistoryIsRepaired(t *testing.
 				}
 			}
 		}
+		number := n.OpenProposal(removedIndex, chain.Proposal{Remove: []string{n.Genesis.Members[removedIndex].Name}})
+		n.ApproveProposal(number, 0, 1, 2)
+		time.Sleep(9*time.Second - n.getSlotOffset()) // The author has checked the history, and offers the change.
 		n.StopValidators(0, 1)
 		renameSigningFiles("signing", "saved")
 		n.StartValidators(0, 1)
 		time.Sleep(time.Minute)
-
-		// The removal replaces the first change.
-		for _, change := range []chain.RosterChange{{Parameters: new(chain.GetDefaultParameters(""))}, {Remove: []string{n.Genesis.Members[removedIndex].Name}}} {
-			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-			defer cancel()
-			if _, err := n.GetAdmin(removedIndex).SubmitChange(ctx, change, n.approveChange(change)); err == nil || !strings.Contains(err.Error(), "deadline") {
-				t.Fatalf("the submission returned %v, expected it to stay pending", err)
-			}
+		if proposal := n.GetProposal(removedIndex, number); !proposal.IsOpen() {
+			t.Fatalf("the proposal is %s in the halt, expected it to stay open", proposal.State)
 		}
 
 		n.StopValidators(0, 1, 2)
@@ -77,7 +73,7 @@ func TestRemovalThatWasAcceptedInAHaltWaitsUntilTheHistoryIsRepaired(t *testing.
 func TestRemovedValidatorErasesItsVoteKey(t *testing.T) {
 	Run(t, 4, func(t *testing.T, n *Network) {
 		removed := n.Genesis.Members[3]
-		n.submitChange(chain.RosterChange{Remove: []string{removed.Name}})
+		n.ChangeRoster(removeMembers(removed), 0, 1, 2, 3)
 		time.Sleep(30 * time.Second)
 		if problem := n.GetStatus(3).Problem; !strings.HasPrefix(problem, "removed: not a member") {
 			t.Fatalf("before the erasure the problem is %q, expected the removal", problem)
@@ -93,8 +89,7 @@ func TestRemovedValidatorErasesItsVoteKey(t *testing.T) {
 		n.WaitForStatus(3, "the handover", func(status node.Status) bool {
 			return status.KeyErased && status.VoteKey == removed.VoteKey && status.MayStop()
 		})
-		change := chain.RosterChange{Epoch: 1, Upsert: []chain.Member{removed}}
-		if _, err := n.GetAdmin(0).SubmitChange(t.Context(), change, n.approveChange(change)); err == nil || !strings.Contains(err.Error(), "removed earlier") {
+		if _, err := n.GetAdmin(0).Propose(t.Context(), chain.Proposal{Add: []chain.Member{removed}}); err == nil || !strings.Contains(err.Error(), "removed earlier") {
 			t.Fatalf("the readmission returned %v, expected a refusal", err)
 		}
 	})
@@ -104,7 +99,7 @@ func TestRemovedValidatorErasesItsVoteKey(t *testing.T) {
 func TestValidatorThatIsRemovedWhileOfflineErasesItsVoteKey(t *testing.T) {
 	Run(t, 4, func(t *testing.T, n *Network) {
 		n.StopValidators(3)
-		n.submitChange(chain.RosterChange{Remove: []string{n.Genesis.Members[3].Name}})
+		n.ChangeRoster(removeMembers(n.Genesis.Members[3]), 0, 1, 2)
 		n.StartValidators(3)
 		n.WaitForStatus(3, "its removal", func(status node.Status) bool { return status.Removed && status.MayStop() })
 		time.Sleep(3 * time.Minute)
@@ -123,19 +118,18 @@ func TestValidatorThatIsRemovedWhileOfflineErasesItsVoteKey(t *testing.T) {
 // The new roster consists of validators that get only lookups from the old one.
 func TestRemovedValidatorWaitsUntilItsSuccessorsHoldTheBlock(t *testing.T) {
 	Run(t, 4, func(t *testing.T, n *Network) {
-		change := chain.RosterChange{Upsert: []chain.Member{n.startCandidate(1), n.startCandidate(1), n.startCandidate(1)}}
+		proposal := removeMembers(n.Genesis.Members...)
+		proposal.Add = []chain.Member{n.startCandidate(1), n.startCandidate(1), n.startCandidate(1)}
 		var isHealed atomic.Bool
 		fault := new(linkFault(func(_ bool, datagram udp.Datagram) (time.Duration, bool) {
-			isSuccessor := slices.ContainsFunc(change.Upsert, func(member chain.Member) bool { return member.Address == datagram.Address.String() })
+			isSuccessor := slices.ContainsFunc(proposal.Add, func(member chain.Member) bool { return member.Address == datagram.Address.String() })
 			return 0, !isHealed.Load() && isSuccessor && !phonelink.IsDatagram(datagram.Data)
 		}))
 		for index := range n.Genesis.Members {
 			n.restartWithFaultyLink(index).Store(fault)
 		}
-		for _, member := range n.Genesis.Members {
-			change.Remove = append(change.Remove, member.Name)
-		}
-		n.submitChange(change)
+		n.WaitForStatus(0, "blocks", func(status node.Status) bool { return status.Ready })
+		n.ChangeRoster(proposal, 0, 1, 2, 3)
 		time.Sleep(time.Minute)
 		if status, heightSum := n.GetStatus(0), n.GetStatus(4).Height+n.GetStatus(5).Height+n.GetStatus(6).Height; heightSum > 0 || status.MayStop() {
 			t.Fatalf("the successors hold %d blocks and MayStop is %v, expected 0 and false", heightSum, status.MayStop())
@@ -151,7 +145,7 @@ func TestRemovedValidatorWaitsUntilItsSuccessorsHoldTheBlock(t *testing.T) {
 func TestValidatorKeepsItsVoteKeyWhileItWaitsToJoin(t *testing.T) {
 	Run(t, 4, func(t *testing.T, n *Network) {
 		n.StopValidators(3)
-		n.submitChange(chain.RosterChange{Remove: []string{n.Genesis.Members[3].Name}})
+		n.ChangeRoster(removeMembers(n.Genesis.Members[3]), 0, 1, 2)
 		directory, initialized := n.Validators[3].Directory, t.TempDir()
 		_, err := node.InitDirectory(initialized, node.InitOptions{Name: "new", Address: n.Genesis.Members[3].Address, Stake: 1})
 		n.RequireNoError(errors.Join(err, os.RemoveAll(filepath.Join(directory, node.KeysDirectory)), os.RemoveAll(filepath.Join(directory, node.DataDirectory))))
@@ -176,7 +170,9 @@ func resumeChainBeforeRemovals(t *testing.T, runTime time.Duration) (violation e
 		n.RequireNoError(os.CopyFS(backup, os.DirFS(getDataPath(3))))
 		n.StartValidators(3)
 		time.Sleep(time.Minute)
-		n.submitChange(chain.RosterChange{Remove: []string{n.Genesis.Members[1].Name, n.Genesis.Members[2].Name}, Upsert: []chain.Member{n.startCandidate(1)}})
+		proposal := removeMembers(n.Genesis.Members[1:3]...)
+		proposal.Add = []chain.Member{n.startCandidate(1)}
+		n.ChangeRoster(proposal, indexes...)
 		time.Sleep(runTime)
 		n.StopValidators(0, 1, 2, 3, 4)
 		for _, index := range indexes {
@@ -214,12 +210,12 @@ func TestChangeThatPublishesAnErasedMixKeyIsRefused(t *testing.T) {
 		for _, name := range []string{member.Name, "renamed"} {
 			added := member
 			added.Name = name
-			change := chain.RosterChange{Remove: []string{member.Name}, Upsert: []chain.Member{added}}
-			if _, err := n.GetAdmin(0).SubmitChange(t.Context(), change, n.approveChange(change)); err == nil || !strings.Contains(err.Error(), "mix key") {
+			proposal := chain.Proposal{Remove: []string{member.Name}, Add: []chain.Member{added}}
+			if _, err := n.GetAdmin(0).Propose(t.Context(), proposal); err == nil || !strings.Contains(err.Error(), "mix key") {
 				t.Fatalf("adding the keys again as %q returned %v, expected a refusal", name, err)
 			}
 		}
 		member.Stake++
-		n.submitChange(chain.RosterChange{Upsert: []chain.Member{member}})
+		n.ChangeRoster(chain.Proposal{Add: []chain.Member{member}}, 0, 1, 2)
 	})
 }

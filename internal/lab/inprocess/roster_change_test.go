@@ -1,7 +1,6 @@
 package inprocess
 
 import (
-	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -11,7 +10,6 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/lab/devnet"
 	"github.com/bilvana/mixledger/internal/node"
-	"github.com/bilvana/mixledger/internal/node/operator"
 	"github.com/bilvana/mixledger/internal/transport/udp"
 )
 
@@ -34,33 +32,25 @@ func (n *Network) startCandidate(stake uint64) chain.Member {
 	return member
 }
 
-// submitChange approves change with the keys of all members, and returns once validator 0 has saved it.
-func (n *Network) submitChange(change chain.RosterChange) {
-	admin := n.GetAdmin(0)
-	admin.SkipsHistoryCheck = true
-	roster, err := admin.GetRoster(n.t.Context())
-	n.RequireNoError(err)
-	change.Epoch = roster.Epoch
-	_, err = admin.SubmitChange(n.t.Context(), change, n.approveChange(change))
-	n.RequireNoError(err)
+func (n *Network) listValidators() (indexes []int) {
+	for index := range n.Validators {
+		indexes = append(indexes, index)
+	}
+	return indexes
 }
 
-// approveChange signs change with the keys of all members of validator 0's roster.
-func (n *Network) approveChange(change chain.RosterChange) (approvals []operator.Approval) {
-	roster, err := n.GetAdmin(0).GetRoster(n.t.Context())
-	n.RequireNoError(err)
-	for _, validator := range n.Validators {
-		key, err := node.LoadVoteKey(validator.Directory)
-		if errors.Is(err, node.ErrKeyErased) {
-			continue
-		}
-		n.RequireNoError(err)
-		if _, isMember := roster.FindVoteKey(key.PublicKey()); isMember {
-			signature := key.Sign(change.SignBytes(n.Genesis.ID()))
-			approvals = append(approvals, operator.Approval{VoteKey: key.PublicKey(), Signature: signature})
-		}
+// setParameter returns the proposal that sets one integer parameter.
+func setParameter(key string, value int) chain.Proposal {
+	return chain.Proposal{Parameters: chain.ParameterValues{key: fmt.Append(nil, value)}}
+}
+
+// removeMembers returns the proposal that removes members without a check of the history.
+func removeMembers(members ...chain.Member) chain.Proposal {
+	proposal := chain.Proposal{SkipsHistoryCheck: true}
+	for _, member := range members {
+		proposal.Remove = append(proposal.Remove, member.Name)
 	}
-	return approvals
+	return proposal
 }
 
 // A validator with 30% of the stake suspects an entry, whose block arrives after the evaluation. That block adds a
@@ -74,19 +64,23 @@ func TestNewMemberDoesNotHelpToExcludeADelayedEntry(t *testing.T) {
 			runStoppedWithStakes(t, stakes, chain.GetDefaultParameters(""), func(t *testing.T, n *Network) {
 				n.startAllValidators()
 				faultyLink, entryLink := n.restartWithFaultyLink(faultyIndex), n.restartWithFaultyLink(entryIndex)
-				candidate := n.startCandidate(5)
+				n.WaitForStatus(faultyIndex, "its votes", func(status node.Status) bool { return status.Ready })
+				number := n.OpenProposal(0, chain.Proposal{Add: []chain.Member{n.startCandidate(5)}})
+				n.ApproveProposal(number, 0, 3, 4, 5)
 				faultyLink.Store(new(linkFault(func(_ bool, datagram udp.Datagram) (time.Duration, bool) {
 					return 0, datagram.Address == n.getAddress(entryIndex)
 				})))
-				n.sleepUntilSlot(2)
-				time.Sleep(9 * time.Second)
+				n.sleepUntilSlot(1)
+				time.Sleep(5 * time.Second)
+				n.ApproveProposal(number, 2) // The change is in the next block.
+				time.Sleep(9*time.Second - n.getSlotOffset())
 				entryLink.Store(new(linkFault(func(isInbound bool, datagram udp.Datagram) (time.Duration, bool) {
 					if !isInbound || len(datagram.Data) <= maxHeartbeatSize {
 						return 0, false
 					}
 					return max(blockOffset-n.getSlotOffset(), 0), false
 				})))
-				n.submitChange(chain.RosterChange{Upsert: []chain.Member{candidate}})
+				n.WaitForProposalState(0, number, chain.ProposalApplied)
 				n.sleepUntilSlot(1)
 				entryLink.Store(nil)
 				status := n.GetStatus(0)

@@ -39,6 +39,8 @@ func TestValidatorIsNotSafeToStopWithTheLinkReportsOfAnEarlierRoster(t *testing.
 		if status := n.GetStatus(linkedIndex); status.MayStop() || status.LacksLinkReports {
 			t.Fatalf("before the change MayStop is %v and LacksLinkReports is %v, expected neither", status.MayStop(), status.LacksLinkReports)
 		}
+		number := n.OpenProposal(0, setParameter("snapshot_blocks", 61))
+		n.ApproveProposal(number, n.listValidators()...) // The change is in the next block.
 		result := make(chan error, 1)
 		go func() {
 			for deadline := time.Now().Add(3 * n.Genesis.Parameters.BlockInterval); time.Now().Before(deadline); time.Sleep(pollInterval) {
@@ -49,9 +51,7 @@ func TestValidatorIsNotSafeToStopWithTheLinkReportsOfAnEarlierRoster(t *testing.
 			}
 			result <- nil
 		}()
-		parameters := n.Genesis.Parameters
-		parameters.SnapshotBlocks++
-		n.submitChange(chain.RosterChange{Parameters: &parameters})
+		n.WaitForProposalState(0, number, chain.ProposalApplied)
 		n.RequireNoError(<-result)
 	})
 }

@@ -1,100 +1,94 @@
 package operator
 
 import (
-	"cmp"
-	"encoding/json"
+	"bytes"
+	"context"
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/crypto/bls"
+	"github.com/bilvana/mixledger/internal/node/rostertext"
 )
 
-// ChangeOptions are an operator's choices for a roster change.
-type ChangeOptions struct {
-	DescriptorPaths []string // of the validators to add or replace
-	Remove          []string
-	Stakes          map[string]uint64
+// ProposalOptions are an operator's choices for a proposal. The maps have members' names as keys.
+type ProposalOptions struct {
+	// Add holds a join code, or the path of a descriptor, for each validator to add or replace.
+	Add, Remove []string
+	Stakes      map[string]uint64
+	Addresses   map[string]string
+	SlowUplinks map[string]bool
 	// ParametersPath names a JSON object that overrides keys of the current parameters, and RolesPath one with
 	// all role keys. Either may be empty.
 	ParametersPath, RolesPath string
+	SkipsHistoryCheck         bool
 }
 
-// BuildChange returns the change to roster that options describe. DescribeChange validates it.
-func BuildChange(roster *chain.Roster, options ChangeOptions) (change chain.RosterChange, err error) {
-	change = chain.RosterChange{Epoch: roster.Epoch, Remove: options.Remove}
-	if change.Upsert, err = ReadEach[chain.Member](options.DescriptorPaths); err != nil {
-		return change, err
-	}
-	for index, member := range change.Upsert {
-		if findMember(change.Upsert, member.Name) != index {
-			return change, fmt.Errorf("validator %q has two descriptors", member.Name)
+// BuildProposal returns the proposal that options describe, if it is valid in roster.
+func BuildProposal(ctx context.Context, roster *chain.Roster, options ProposalOptions) (proposal chain.Proposal, err error) {
+	proposal = chain.Proposal{Remove: options.Remove, SkipsHistoryCheck: options.SkipsHistoryCheck}
+	for _, source := range options.Add {
+		member, err := loadCandidate(ctx, source)
+		if err != nil {
+			return proposal, err
 		}
+		proposal.Add = append(proposal.Add, member)
 	}
-	for _, name := range slices.Sorted(maps.Keys(options.Stakes)) {
-		if findMember(change.Upsert, name) < 0 {
-			index := findMember(roster.Members, name)
-			if index < 0 || name == "" {
-				return change, fmt.Errorf("validator %q is not a member", name)
-			}
-			if slices.Contains(options.Remove, name) {
-				return change, fmt.Errorf("validator %q is removed, so it cannot have a stake", name)
-			}
-			change.Upsert = append(change.Upsert, roster.Members[index])
-		}
-		change.Upsert[findMember(change.Upsert, name)].Stake = options.Stakes[name]
-	}
-	if options.ParametersPath != "" {
-		change.Parameters = new(*roster.Parameters)
-		if err = ReadJSONInto(options.ParametersPath, change.Parameters); err == nil {
-			err = change.Parameters.CheckRetired(roster.Parameters)
-		}
+	proposal.Updates, err = listUpdates(options)
+	if options.ParametersPath != "" && err == nil {
+		proposal.Parameters, err = readChangedParameters(options.ParametersPath, roster.Parameters)
 	}
 	if options.RolesPath != "" && err == nil {
-		change.Roles = new(chain.Roles)
-		err = ReadJSONInto(options.RolesPath, change.Roles)
+		proposal.Roles = new(chain.Roles)
+		err = ReadJSONInto(options.RolesPath, proposal.Roles)
 	}
-	return change, err
-}
-
-// findMember returns the index of the first member with name, or -1.
-func findMember(members []chain.Member, name string) int {
-	return slices.IndexFunc(members, func(member chain.Member) bool { return member.Name == name })
-}
-
-// DescribeProtocol returns the format and the parameters of roster.
-func DescribeProtocol(roster *chain.Roster) string {
-	encoded, _ := json.MarshalIndent(roster.Parameters, "", "  ") // Parameters has no field that can fail.
-	return fmt.Sprintf("format %d with the parameters %s\n", roster.Format, encoded)
-}
-
-// describeProtocolChange returns one line for the format and for each parameter that differs, and all new role keys.
-func describeProtocolChange(before, after *chain.Roster) string {
-	var text strings.Builder
-	oldValues, newValues := listParameters(before.Parameters), listParameters(after.Parameters)
-	if before.Format != after.Format && before.Format > chain.Format1 {
-		fmt.Fprintf(&text, "format: %d -> %d\n", before.Format, after.Format)
-	} else if before.Format != after.Format {
-		// Format 1 has other parameters, so the comparison is with the defaults.
-		oldValues = listParameters(new(chain.GetDefaultParameters(after.Parameters.Schedule)))
-		fmt.Fprintf(&text, "format: %d -> %d, with its default parameters except as listed\n", before.Format, after.Format)
+	if err != nil {
+		return proposal, err
 	}
-	names := slices.AppendSeq(slices.Collect(maps.Keys(oldValues)), maps.Keys(newValues))
+	return proposal, proposal.Validate(new(bls.Scheme), roster)
+}
+
+func loadCandidate(ctx context.Context, source string) (chain.Member, error) {
+	if address, isCode := rostertext.ParseJoinCode(source); isCode {
+		return fetchDescriptor(ctx, address, source)
+	}
+	return ReadJSON[chain.Member](source)
+}
+
+func listUpdates(options ProposalOptions) (updates []chain.MemberUpdate, err error) {
+	names := slices.Concat(slices.Collect(maps.Keys(options.Stakes)), slices.Collect(maps.Keys(options.Addresses)), slices.Collect(maps.Keys(options.SlowUplinks)))
 	slices.Sort(names)
 	for _, name := range slices.Compact(names) {
-		if oldValue, newValue := string(oldValues[name]), string(newValues[name]); oldValue != newValue {
-			fmt.Fprintf(&text, "%s: %s -> %s\n", name, cmp.Or(oldValue, "0"), cmp.Or(newValue, "0"))
+		stake, hasStake := options.Stakes[name]
+		address, hasAddress := options.Addresses[name]
+		if hasStake && stake == 0 || hasAddress && address == "" {
+			return nil, fmt.Errorf("validator %s: the stake must not be 0, and the address not empty", name)
 		}
+		update := chain.MemberUpdate{Name: name, Stake: stake, Address: address}
+		if isSlow, found := options.SlowUplinks[name]; found {
+			update.HasSlowUplink = &isSlow
+		}
+		updates = append(updates, update)
 	}
-	if after.RolesEpoch != before.RolesEpoch {
-		text.WriteString("ALL role keys are replaced by these:\n" + describeRoles(*after.Roles))
-	}
-	return text.String()
+	return updates, nil
 }
 
-func listParameters(parameters *chain.Parameters) (values map[string]json.RawMessage) {
-	encoded, _ := json.Marshal(parameters) // Parameters has no field that can fail.
-	_ = json.Unmarshal(encoded, &values)
-	return values
+// readChangedParameters returns the values in the file at path that differ from current.
+func readChangedParameters(path string, current *chain.Parameters) (chain.ParameterValues, error) {
+	next := *current
+	if err := ReadJSONInto(path, &next); err != nil {
+		return nil, err
+	}
+	oldValues, changed := current.ListValues(), next.ListValues()
+	// The encoding omits some parameters at their zero value.
+	written, err := ReadJSON[chain.ParameterValues](path)
+	for key, oldValue := range oldValues {
+		if newValue, found := changed[key]; !found {
+			changed[key] = written[key]
+		} else if bytes.Equal(oldValue, newValue) {
+			delete(changed, key)
+		}
+	}
+	return changed, err
 }

@@ -18,15 +18,17 @@ func TestOptionsForOneValidatorAreCombinedOrRefused(t *testing.T) {
 	if err := WriteJSON(path, rekeyed); err != nil {
 		t.Fatal(err)
 	}
-	change, err := BuildChange(roster, ChangeOptions{DescriptorPaths: []string{path}, Stakes: map[string]uint64{name: 15}})
+	proposal, err := BuildProposal(t.Context(), roster, ProposalOptions{Add: []string{path}, Stakes: map[string]uint64{name: 15}})
+	change, _ := proposal.BuildChange(roster)
 	if rekeyed.Stake = 15; err != nil || len(change.Upsert) != 1 || change.Upsert[0] != rekeyed {
 		t.Errorf("change is %+v with error %v, expected the new keys with stake 15", change, err)
 	}
-	for expected, options := range map[string]ChangeOptions{
+	for expected, options := range map[string]ProposalOptions{
 		"is removed":      {Remove: []string{name}, Stakes: map[string]uint64{name: 15}},
-		"two descriptors": {DescriptorPaths: []string{path, path}},
+		"must not be 0":   {Stakes: map[string]uint64{name: 0}},
+		"two descriptors": {Add: []string{path, path}},
 	} {
-		if _, err := BuildChange(roster, options); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := BuildProposal(t.Context(), roster, options); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected %q", err, expected)
 		}
 	}
@@ -46,19 +48,5 @@ func TestFileWithASecondJSONValueIsRefused(t *testing.T) {
 		if _, err := ReadJSON[chain.Parameters](path); (err == nil) != isValid {
 			t.Errorf("%q: error is %v", contents, err)
 		}
-	}
-}
-
-func TestRosterHoldsAChangeThatRemovesAndAddsOneName(t *testing.T) {
-	roster := chaintest.NewNetwork(t, 5, chain.GetDefaultParameters("")).Directory.Roster
-	rekeyed := chaintest.NewValidator("rekeyed").Member
-	rekeyed.Name = roster.Members[4].Name
-	change := chain.RosterChange{Epoch: roster.Epoch, Remove: []string{rekeyed.Name}, Upsert: []chain.Member{rekeyed}}
-	next, err := roster.Apply(change, 1, 0)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if before, after := holdsChange(roster, change), holdsChange(next, change); before || !after {
-		t.Errorf("holdsChange is %t before the change and %t after it, expected false and true", before, after)
 	}
 }

@@ -2,7 +2,6 @@ package operator
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -13,9 +12,9 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/crypto/bls"
-	"github.com/bilvana/mixledger/internal/crypto/curve"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/node"
+	"github.com/bilvana/mixledger/internal/node/rostertext"
 )
 
 // AssembleGenesis completes genesis, whose Members are the operators' descriptors in any order, and writes
@@ -60,20 +59,7 @@ func checkGenesis(genesis *chain.Genesis, allocation ledger.Allocation) error {
 	case allocation.ComputeRootInFormat(genesis.Format) != genesis.AccountRoot:
 		return fmt.Errorf("%s does not match account_root", node.AllocationFile)
 	}
-	return cmp.Or(checkRoles(genesis.Roles), chain.VerifyPossessions(new(bls.Scheme), genesis.Members))
-}
-
-func checkRoles(roles chain.Roles) error {
-	approvers := slices.Compact(slices.SortedFunc(slices.Values(roles.Approvers), func(a, b chain.Key) int { return slices.Compare(a[:], b[:]) }))
-	if len(approvers) < 2 || len(roles.Registrars) == 0 || roles.TokenAuthority == (chain.Key{}) {
-		return errors.New("roles need two different approvers, a registrar and a token authority")
-	}
-	for _, key := range slices.Concat(roles.Approvers, roles.Registrars, roles.Auditors, roles.Payers, []chain.Key{roles.TokenAuthority}) {
-		if _, isValid := curve.ConvertPublicKey(key); !isValid {
-			return fmt.Errorf("role key %s is not an Ed25519 public key, or has low order, so that anybody could sign for it", key)
-		}
-	}
-	return nil
+	return cmp.Or(genesis.Roles.Validate(), chain.VerifyPossessions(new(bls.Scheme), genesis.Members))
 }
 
 // InstallGenesis verifies the network in networkDirectory and installs it in nodeDirectory. isMember is
@@ -106,10 +92,5 @@ func DescribeGenesis(genesis *chain.Genesis) string {
 	} else {
 		fmt.Fprintf(&text, "parameters: NOT the defaults: %+v\n", genesis.Parameters)
 	}
-	return text.String() + describeRoles(genesis.Roles) + DescribeRoster(genesis.Directory().Roster)
-}
-
-func describeRoles(roles chain.Roles) string {
-	return fmt.Sprintf("approvers: %s\nregistrars: %s\nauditors: %s\npayers: %s\ntoken authority: %s\n",
-		roles.Approvers, roles.Registrars, roles.Auditors, roles.Payers, roles.TokenAuthority)
+	return text.String() + rostertext.DescribeRoles(genesis.Roles) + rostertext.DescribeRoster(genesis.Directory().Roster)
 }

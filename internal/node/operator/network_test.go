@@ -1,6 +1,7 @@
 package operator_test
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -31,20 +32,11 @@ func writeTemporaryFile(t *testing.T, contents string) string {
 	return path
 }
 
-func approveChange(n *inprocess.Network, change chain.RosterChange, indexes ...int) (approvals []operator.Approval) {
-	for _, index := range indexes {
-		key, err := node.LoadVoteKey(n.Validators[index].Directory)
-		n.RequireNoError(err)
-		approvals = append(approvals, operator.Approval{VoteKey: key.PublicKey(), Signature: key.Sign(change.SignBytes(n.Genesis.ID()))})
-	}
-	return approvals
-}
-
 func TestInvalidChangesAreRefusedBeforeAnyoneSigns(t *testing.T) {
 	inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
 		roster, err := n.GetAdmin(0).GetRoster(t.Context())
 		n.RequireNoError(err)
-		for expected, options := range map[string]operator.ChangeOptions{
+		for expected, options := range map[string]operator.ProposalOptions{
 			"change is empty":         {},
 			`"nobody" is not`:         {Stakes: map[string]uint64{"nobody": 2}},
 			"has no validator":        {Remove: []string{"validator-000"}},
@@ -53,10 +45,7 @@ func TestInvalidChangesAreRefusedBeforeAnyoneSigns(t *testing.T) {
 			"fixed by genesis":        {ParametersPath: writeTemporaryFile(t, `{"block_interval_ns": 20000000000}`)},
 			"two different approvers": {RolesPath: writeTemporaryFile(t, `{}`)},
 		} {
-			change, err := operator.BuildChange(roster, options)
-			if err == nil {
-				_, err = operator.DescribeChange(roster, change)
-			}
+			_, err := operator.BuildProposal(t.Context(), roster, options)
 			requireError(t, err, expected)
 		}
 	})
@@ -68,17 +57,19 @@ func TestRunningValidatorsAndPhonesApplyAParameterChange(t *testing.T) {
 		n.ConfirmPayment(phone, "before", 1, 10)
 		roster, err := admin.GetRoster(t.Context())
 		n.RequireNoError(err)
-		change, err := operator.BuildChange(roster, operator.ChangeOptions{
+		proposal, err := operator.BuildProposal(t.Context(), roster, operator.ProposalOptions{
 			ParametersPath: writeTemporaryFile(t, `{"snapshot_blocks": 2, "mean_hop_delay_ns": 50000000, "unconfirmed_after_ns": 600000000000}`),
 		})
 		n.RequireNoError(err)
-		if description, _ := operator.DescribeChange(roster, change); !strings.Contains(description, "snapshot_blocks: 60 -> 2\n") {
-			t.Fatalf("description is %q", description)
+		change, _ := proposal.BuildChange(roster)
+		number := n.OpenProposal(0, proposal)
+		n.ApproveProposal(number, 0, 1)
+		time.Sleep(time.Minute)
+		if status := n.GetProposal(3, number); !status.IsOpen() || !strings.Contains(status.Effect, "snapshot_blocks: 60 -> 2\n") {
+			t.Fatalf("with half of the stake the proposal is %+v", status)
 		}
-		_, err = admin.SubmitChange(t.Context(), change, approveChange(n, change, 0, 1))
-		requireError(t, err, "not more than two-thirds")
-		_, err = admin.SubmitChange(t.Context(), change, approveChange(n, change, 0, 1, 2))
-		n.RequireNoError(err)
+		n.ApproveProposal(number, 2)
+		n.WaitForProposalState(0, number, chain.ProposalApplied)
 		n.ConfirmPayment(phone, "after", 1, 10)
 		n.ConfirmPayment(n.OpenPhone(2), "from genesis", 1, 10)
 		if snapshots, _ := filepath.Glob(filepath.Join(n.Validators[3].GetDataDirectory(), "snapshot-*")); len(snapshots) == 0 {
@@ -153,48 +144,25 @@ func TestRestartResumesANetworkThatLostHalfOfItsDisks(t *testing.T) {
 	})
 }
 
-func TestRemovalIsRefusedWithoutAReachableQuorumUnlessTheCheckIsSkipped(t *testing.T) {
+func TestRemovalOfALastHolderWaitsUnlessTheCheckIsSkipped(t *testing.T) {
 	inprocess.Run(t, 4, func(t *testing.T, n *inprocess.Network) {
-		phone, admin := n.OpenPhone(0), n.GetAdmin(0)
-		n.ConfirmPayment(phone, "before", 1, 10)
-		roster, err := admin.GetRoster(t.Context())
-		n.RequireNoError(err)
-		change, err := operator.BuildChange(roster, operator.ChangeOptions{Remove: []string{roster.Members[3].Name}})
-		n.RequireNoError(err)
-		approvals := approveChange(n, change, 0, 1, 2)
-		n.StopValidators(2, 3)
-		<-time.After(6 * roster.Parameters.BlockInterval)
-		_, err = admin.SubmitChange(t.Context(), change, approvals)
-		requireError(t, err, "reaches members with 2 of 4 stake")
-
-		admin.SkipsHistoryCheck = true
-		_, err = admin.SubmitChange(t.Context(), change, approvals)
-		requireError(t, err, "stays pending")
-		n.StartValidators(2)
-		n.WaitForStatus(0, "the removal", func(status node.Status) bool { return status.Replica.TotalStake == 3 })
-	})
-}
-
-func TestRepeatedSubmissionSucceedsOnlyIfTheRosterHoldsTheChange(t *testing.T) {
-	inprocess.Run(t, 4, func(t *testing.T, n *inprocess.Network) {
-		admin := n.GetAdmin(0)
-		n.ConfirmPayment(n.OpenPhone(0), "before", 1, 10)
-		roster, err := admin.GetRoster(t.Context())
-		n.RequireNoError(err)
-		submitChange := func(options operator.ChangeOptions) error {
-			change, err := operator.BuildChange(roster, options)
+		// The successors do not run yet, so one copy of each block would remain.
+		proposal := chain.Proposal{Remove: []string{n.Genesis.Members[1].Name, n.Genesis.Members[2].Name, n.Genesis.Members[3].Name}}
+		for _, name := range []string{"first", "second"} {
+			member, err := node.InitDirectory(t.TempDir(), node.InitOptions{Name: name, Address: fmt.Sprint("127.0.0.1:", 100+len(proposal.Add)), Stake: 1})
 			n.RequireNoError(err)
-			_, err = admin.SubmitChange(t.Context(), change, approveChange(n, change, 0, 1, 2))
-			return err
+			proposal.Add = append(proposal.Add, member)
 		}
-		name := roster.Members[3].Name
-		for range 2 {
-			n.RequireNoError(submitChange(operator.ChangeOptions{Stakes: map[string]uint64{name: 2}}))
+		checked := n.OpenProposal(0, proposal)
+		n.ApproveProposal(checked, 0, 1, 2, 3)
+		time.Sleep(5 * time.Minute)
+		for index := range n.Validators {
+			if status := n.GetProposal(index, checked); !strings.Contains(status.Problem, "the remaining validators keep") {
+				t.Fatalf("validator %d has the proposal %+v, expected it to wait for copies", index, status)
+			}
 		}
-		for _, options := range []operator.ChangeOptions{
-			{Stakes: map[string]uint64{name: 3}}, {Remove: []string{name}}, {ParametersPath: writeTemporaryFile(t, `{"snapshot_blocks": 2}`)},
-		} {
-			requireError(t, submitChange(options), "this or another change has ended")
-		}
+		proposal.SkipsHistoryCheck = true
+		n.ChangeRoster(proposal, 0, 1, 2, 3)
+		n.WaitForProposalState(0, checked, chain.ProposalApplied)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/lab/inprocess"
 	"github.com/bilvana/mixledger/internal/node"
 	"github.com/bilvana/mixledger/internal/node/operator"
@@ -42,15 +43,8 @@ func TestRestoredFilesOfAllValidatorsCertifyNothingWithoutTheirOperators(t *test
 
 func TestRemovedValidatorLearnsOfItsRemovalAndWaitsForTheHandover(t *testing.T) {
 	inprocess.Run(t, 4, func(t *testing.T, n *inprocess.Network) {
-		admin := n.GetAdmin(0)
-		roster, err := admin.GetRoster(t.Context())
-		n.RequireNoError(err)
-		change, err := operator.BuildChange(roster, operator.ChangeOptions{Remove: []string{roster.Members[3].Name}})
-		n.RequireNoError(err)
 		n.SetIsolated(3, true)
-		admin.SkipsHistoryCheck = true
-		_, err = admin.SubmitChange(t.Context(), change, approveChange(n, change, 0, 1, 2))
-		n.RequireNoError(err)
+		n.ChangeRoster(chain.Proposal{Remove: []string{n.Genesis.Members[3].Name}, SkipsHistoryCheck: true}, 0, 1, 2)
 		n.SetIsolated(3, false)
 		n.WaitForStatus(3, "its removal", func(status node.Status) bool { return status.Removed })
 		if latest, err := n.GetAdmin(3).GetRoster(t.Context()); err != nil || latest.Epoch != 1 {

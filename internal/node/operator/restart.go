@@ -12,6 +12,7 @@ import (
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/consensus/replica"
 	"github.com/bilvana/mixledger/internal/node"
+	"github.com/bilvana/mixledger/internal/node/rostertext"
 )
 
 // ApproveRestart has the validator stop its ordinary votes and vote for a restart at height.
@@ -37,7 +38,7 @@ func (a Admin) DescribeRestart(ctx context.Context) (string, error) {
 	}
 	after := *roster
 	after.Format, after.Parameters = chain.CurrentFormat, roster.Parameters.FitToBlockInterval()
-	text.WriteString(describeProtocolChange(roster, &after))
+	text.WriteString(rostertext.DescribeProtocolChange(roster, &after))
 	fmt.Fprintf(&text, "this validator's disk: %s\n", status.Replica.Disk)
 	if status.Replica.LacksIntactThird {
 		text.WriteString("a restart cannot complete yet: over two-thirds of the stake is on lost disks or unconfirmed copies\n")

@@ -4,9 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/lab/inprocess"
-	"github.com/bilvana/mixledger/internal/node"
-	"github.com/bilvana/mixledger/internal/node/operator"
 )
 
 func TestCertificatesAreCheckedAgainstTheRosterOfTheirHeight(t *testing.T) {
@@ -14,19 +13,7 @@ func TestCertificatesAreCheckedAgainstTheRosterOfTheirHeight(t *testing.T) {
 		admin := n.GetAdmin(0)
 		roster, err := admin.GetRoster(t.Context())
 		n.RequireNoError(err)
-		change, err := operator.BuildChange(roster, operator.ChangeOptions{
-			Stakes: map[string]uint64{"validator-000": 10 * roster.TotalStake()},
-		})
-		n.RequireNoError(err)
-		var approvals []operator.Approval
-		for _, validator := range n.Validators {
-			key, err := node.LoadVoteKey(validator.Directory)
-			n.RequireNoError(err)
-			signature := key.Sign(change.SignBytes(n.Genesis.ID()))
-			approvals = append(approvals, operator.Approval{VoteKey: key.PublicKey(), Signature: signature})
-		}
-		_, err = admin.SubmitChange(t.Context(), change, approvals)
-		n.RequireNoError(err)
+		n.ChangeRoster(chain.Proposal{Updates: []chain.MemberUpdate{{Name: "validator-000", Stake: 10 * roster.TotalStake()}}}, 0, 1, 2, 3)
 		time.Sleep(time.Minute)
 		n.StopValidators(0, 1, 2, 3)
 
