@@ -17,8 +17,10 @@ import (
 
 // ApproveRestart has the validator stop its ordinary votes and vote for a restart at height.
 func (a Admin) ApproveRestart(ctx context.Context, height uint64) error {
-	if _, err := a.GetStatus(ctx); err != nil {
+	if status, err := a.GetStatus(ctx); err != nil {
 		return err
+	} else if status.KeyErased {
+		return fmt.Errorf("%w, so the validator of %s cannot approve a restart", node.ErrKeyErased, a.directory)
 	}
 	request := node.RestartRequest{Height: height, DiskIsCurrent: a.AttestsDisk, AbandonsOtherChain: a.AbandonsOtherChain}
 	return a.call(ctx, http.MethodPost, "/restart", request, new(string))
