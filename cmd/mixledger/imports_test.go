@@ -51,7 +51,7 @@ func TestWalletProgramImportsNoServer(t *testing.T) {
 	forbidden := regexp.MustCompile(`^internal/(node|consensus|lab|office|ledger/(state|system)|storage/(store|history)|transport/mesh|mixnet/mix$)`)
 	allowed := regexp.MustCompile(`^internal/office/(enrolment|payout|sheet)$`)
 	isListed := map[string]bool{}
-	for pending := []string{"internal/wallet/walletweb"}; len(pending) > 0; pending = pending[1:] {
+	for pending := []string{"cmd/phonewallet"}; len(pending) > 0; pending = pending[1:] {
 		parsed, err := build.ImportDir("../../"+pending[0], 0)
 		if err != nil {
 			t.Fatal(err)

@@ -35,6 +35,9 @@ type ProcessConfig struct {
 	// OnNotification, if not nil, gets a message in the user's language when money arrives in ModeBackground. It names
 	// neither an amount nor an account, since a locked screen may show it.
 	OnNotification func(message string)
+	// OnOnlineChange, if not nil, is called when a session starts and when the wallet is erased. While isOnline, an app must
+	// keep the process running in the background.
+	OnOnlineChange func(isOnline bool)
 	// Listen is client.Config.Listen.
 	Listen client.ListenFunc
 }
@@ -61,9 +64,9 @@ func OpenProcess(ctx context.Context, config ProcessConfig) (*Process, error) {
 	} else if config.Genesis == nil {
 		return nil, WithKind(KindNoWallet, fmt.Errorf("no wallet in %s; pass --wallet, or --genesis to set one up", config.Directory))
 	}
-	unsaved, _, err := loadGenesis(config.Directory, process.config.Genesis)
+	_, _, err := loadGenesis(config.Directory, process.config.Genesis)
 	if err == nil && config.Invitation != "" {
-		_, err = new(client.NewCredentials()).BeginEnrolment(unsaved.network, config.Invitation)
+		err = CheckInvitation(process.config.Genesis, config.Invitation, time.Time{})
 	}
 	if err != nil {
 		return nil, err
@@ -205,7 +208,14 @@ func (p *Process) startSession(ctx context.Context) (err error) {
 		StopHTTPServer(server)
 		services.Wait()
 	}
+	p.reportOnline(!p.config.IsOffline && p.wallet.Settings.GetMode() != ModeCodes)
 	return nil
+}
+
+func (p *Process) reportOnline(isOnline bool) {
+	if p.config.OnOnlineChange != nil {
+		p.config.OnOnlineChange(isOnline)
+	}
 }
 
 func (p *Process) closeSession() error {
@@ -230,6 +240,7 @@ func (p *Process) Close() error {
 // Wipe stops and erases the wallet, after which the process is at StepCreate.
 func (p *Process) Wipe() error {
 	_ = p.Close() // Its error must not prevent erasing.
+	p.reportOnline(false)
 	defer debug.FreeOSMemory()
 	return Wipe(p.config.Directory)
 }

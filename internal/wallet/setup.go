@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"fmt"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -85,6 +86,18 @@ func readInvitationExpiry(invitation string) (expiry time.Time) {
 		expiry, _ = token.ReadExpiry(certificate[:token.CertificateSize]) // It checks only the size.
 	}
 	return expiry
+}
+
+// CheckInvitation returns an error unless invitation belongs to the network of genesisData, and its period ends after now.
+func CheckInvitation(genesisData []byte, invitation string, now time.Time) error {
+	network, err := client.NewNetwork(genesisData)
+	if err == nil {
+		_, err = new(client.NewCredentials()).BeginEnrolment(network, invitation)
+	}
+	if expiry := readInvitationExpiry(invitation); err == nil && !expiry.After(now) {
+		return fmt.Errorf("%w: the invitation's period ended at %s", client.ErrInvalidCode, expiry.UTC().Format(time.RFC3339))
+	}
+	return err
 }
 
 // answerBundledInvitation starts an enrolment or a renewal without a scan, if invitation is current and later than the token.

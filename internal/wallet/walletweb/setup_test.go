@@ -288,3 +288,19 @@ func TestWipeWithoutAPINNeedsTheTypedAccountNumber(t *testing.T) {
 	phone.submitForm("wipe", map[string]string{"confirmation": "no"}, nil, "type your account number")
 	phone.submitForm("wipe", map[string]string{"confirmation": "١٠٠٠٠٨ "}, nil, "Erased")
 }
+
+// The build of an app makes this check, since its users could not enrol with one scan.
+func TestBundledInvitationMustBeCurrentAndOfTheNetwork(t *testing.T) {
+	genesis, invitation := startPhone(t, "", "").config.Genesis, encodeInvitation(getFirstIssuer())
+	otherGenesis, _, _ := apitest.NewGenesis(1)
+	must(0, wallet.CheckInvitation(genesis, invitation+"\n", time.Now()))
+	for name, err := range map[string]error{
+		"expired":         wallet.CheckInvitation(genesis, invitation, time.Now().AddDate(0, 1, 0)),
+		"another network": wallet.CheckInvitation(must(otherGenesis.Encode()), invitation, time.Now()),
+		"empty":           wallet.CheckInvitation(genesis, "", time.Now()),
+	} {
+		if !errors.Is(err, client.ErrInvalidCode) {
+			t.Errorf("%s: error is %v, expected ErrInvalidCode", name, err)
+		}
+	}
+}
