@@ -7,8 +7,8 @@ import (
 	"github.com/bilvana/mixledger/internal/chain/chaintest"
 )
 
-// submitRosterChange offers the next planned change, approved by every member, to a random node. As in package node,
-// a removal is offered for two slots after a check of the history, and not during a halt.
+// submitRosterChange offers the next planned change to a random node, whether or not its proposal is approved.
+// As in package node, a removal is offered for two slots after a check of the history, and not during a halt.
 func (sim *simulation) submitRosterChange() {
 	roster, target := sim.checker.getRoster(), sim.pickNode()
 	changeCount := sim.checker.getLatestBlock().changeCount
@@ -23,13 +23,16 @@ func (sim *simulation) submitRosterChange() {
 		sim.countEvent("removals refused")
 		return
 	}
-	change := &chain.CertifiedChange{Change: sim.scenario.changes[changeCount], Signers: roster.Occupied()}
+	change := &chain.CertifiedChange{Change: sim.scenario.changes[changeCount]}
 	change.Change.Epoch = roster.Epoch // Each restart takes an epoch too.
-	var signatures []chain.Signature
-	for id := range change.Signers.All() {
-		signatures = append(signatures, chaintest.DecodeSigner(roster.Members[id].VoteKey).Sign(change.Change.SignBytes(sim.genesis.ID())))
+	if !sim.usesProposals() {
+		change.Signers = roster.Occupied()
+		var signatures []chain.Signature
+		for id := range change.Signers.All() {
+			signatures = append(signatures, chaintest.DecodeSigner(roster.Members[id].VoteKey).Sign(change.Change.SignBytes(sim.genesis.ID())))
+		}
+		change.Signature, _ = chaintest.AdditiveScheme{}.Aggregate(signatures)
 	}
-	change.Signature, _ = chaintest.AdditiveScheme{}.Aggregate(signatures)
 	target.submitActions(chain.Actions{Change: change})
 	if isRemoval {
 		sim.scheduleAfter(offerDuration, func() {

@@ -27,6 +27,9 @@ type checker struct {
 	precommitters   map[chain.Vote][]*validator
 	certifiedBlocks map[uint64]chain.Hash
 	lastBlockTime   time.Duration
+	// approvals and minMotionHeights follow from the motions in the blocks.
+	approvals        map[approval]bool
+	minMotionHeights map[chain.VoteKey]uint64
 }
 
 type committedBlock struct {
@@ -50,6 +53,7 @@ func newChecker(sim *simulation) *checker {
 	}
 	c := &checker{simulation: sim, blocks: []committedBlock{first}, executedIDs: make(map[chain.Hash]bool), histories: make(map[*validator]*voteHistory)}
 	c.precommitters, c.certifiedBlocks = make(map[chain.Vote][]*validator), make(map[uint64]chain.Hash)
+	c.approvals, c.minMotionHeights = make(map[approval]bool), make(map[chain.VoteKey]uint64)
 	for _, v := range sim.scenario.validators {
 		c.histories[v] = &voteHistory{votes: make(map[voteKey]chain.Hash), rounds: make(map[uint64][]uint32)}
 	}
@@ -126,7 +130,7 @@ func (c *checker) appendBlock(n *node, commit replica.Commit) {
 		}
 	}
 	block.changeCount = c.getLatestBlock().changeCount
-	if !slices.Equal(commit.Directory.Roster.Members, c.getRoster().Members) {
+	if c.checkActions(record.Actions, commit.Directory.Roster) {
 		block.changeCount++
 		previous := c.getRoster()
 		sim.scheduleAfter(0, func() {

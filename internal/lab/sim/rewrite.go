@@ -49,6 +49,9 @@ func (a *adversary) rewriteMessage(to chain.ValidatorID, message protocol.Messag
 		if len(message.Actions.MixKeys) > 0 && a.shouldAct(behaviorInvalidBlock, 2) {
 			message.Actions.MixKeys[0].Key[0]++
 		}
+		if len(message.Actions.Motions) > 0 && a.shouldAct(behaviorInvalidBlock, 2) {
+			message.Actions.Motions[0].Validator ^= 1
+		}
 	case *protocol.Chunk:
 		return a.rewriteChunk(message)
 	}

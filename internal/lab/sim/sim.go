@@ -31,6 +31,7 @@ const (
 	ViolationRestart       ViolationKind = "restart"        // a restart block, although no operator's approval is in force
 	ViolationLedger        ViolationKind = "ledger"         // the state differs from the reference model, or a transaction ran twice
 	ViolationDirectory     ViolationKind = "directory"      // the adversary alone removed an honest validator from the live set
+	ViolationProposal      ViolationKind = "proposal"       // a roster change without its approvals, or a replayed motion
 	ViolationDurability    ViolationKind = "durability"     // an intact disk lost or changed a block
 	ViolationLiveness      ViolationKind = "liveness"       // the liveness phase did not complete
 	ViolationRecoveryDelay ViolationKind = "recovery-delay" // the first block after healing was late
@@ -116,6 +117,8 @@ type simulation struct {
 	shiftHeight uint64
 	// revealedHeight is the highest block that behaviorEcho serves.
 	revealedHeight uint64
+	// signedMotions holds every motion so far, for replays.
+	signedMotions []chain.Motion
 	// afterNewBlock is a fault that waits for the first commit of a height.
 	afterNewBlock func()
 	// afterLock is a fault for the next honest node that precommits a block, and afterRestart for the next one that
@@ -206,6 +209,9 @@ func (sim *simulation) initialize() (err error) {
 	sim.scheduleEvery(lookupInterval, sim.lookUpTransitions)
 	sim.scheduleEvery(resendInterval/2, sim.submitRosterChange)
 	sim.scheduleEvery(resendInterval, sim.announceMixKey)
+	if sim.usesProposals() {
+		sim.scheduleEvery(motionInterval, sim.submitMotions)
+	}
 	sim.scheduleFaults()
 	sim.scheduleIncident()
 	sim.scheduleAfter(sim.scenario.faultDuration, sim.startLivenessPhase)

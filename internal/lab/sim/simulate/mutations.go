@@ -44,6 +44,12 @@ var mutations = []mutation{
 	{"hand-offs too small to fill a block", sim.ViolationBacklog, []sourceEdit{
 		{"internal/consensus/mempool/mempool.go", "4*plan.BlockBytes/", "plan.BlockBytes/2/"},
 	}},
+	{"motion can be replayed", sim.ViolationProposal, []sourceEdit{
+		{"internal/chain/motion.go", "motion.Height < record.LastMotionHeight ||", ""},
+	}},
+	{"withdrawal has no effect", sim.ViolationProposal, []sourceEdit{
+		{"internal/chain/motion.go", "g.Proposals[index].Approvers.Clear(motion.Validator)", ""},
+	}},
 	{"no stale-disk guard", sim.ViolationFork, []sourceEdit{
 		{"internal/consensus/signer/signer.go", "s.GetDiskState() == protocol.DiskTrusted && ", ""},
 	}},

@@ -1,0 +1,120 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/base/wire"
+	"github.com/bilvana/mixledger/internal/chain"
+)
+
+// In runs with an odd seed the planned roster changes go through proposals. Members then also withdraw approvals, replay
+// old motions, and change their addresses. The other runs sign each change outright, so that more changes meet the faults.
+
+const motionInterval = 2 * time.Second
+
+func (sim *simulation) usesProposals() bool {
+	return sim.result.Seed%2 == 1 && sim.options.script == nil && len(sim.scenario.changes) > 0
+}
+
+// submitMotions lets each member act on its own view of the next planned change.
+func (sim *simulation) submitMotions() {
+	for _, n := range sim.nodes {
+		if n.replica == nil || n.commit.Directory == nil {
+			continue
+		}
+		directory, changeCount := n.commit.Directory, sim.checker.blocks[min(n.getHeight(), sim.checker.getHeight())].changeCount
+		id, isMember := directory.Roster.FindVoteKey(n.validator.member.VoteKey)
+		if !isMember || changeCount == len(sim.scenario.changes) {
+			continue
+		}
+		motion, isFaultPhase := chain.Motion{Validator: id, Height: n.getHeight(), Kind: chain.MotionOpen}, sim.healedAt == 0
+		if proposals := directory.Governance.Proposals; len(proposals) == 0 {
+			planned := sim.scenario.changes[changeCount]
+			motion.Proposal = &chain.Proposal{Remove: planned.Remove, Add: planned.Upsert}
+		} else {
+			motion.Kind, motion.Number, motion.Hash = chain.MotionApprove, proposals[0].Number, proposals[0].Hash
+			if isFaultPhase && sim.random.IntN(6) == 0 {
+				motion.Kind = chain.MotionWithdraw
+			}
+		}
+		motion.Signature = n.validator.signer.Sign(motion.SignBytes(sim.genesis.ID()))
+		sim.signedMotions = append(sim.signedMotions, motion)
+		actions := chain.Actions{Motions: []chain.Motion{motion}}
+		if isFaultPhase {
+			actions.Motions = append(actions.Motions, pickElement(sim.random, sim.signedMotions...))
+			if sim.random.IntN(40) == 0 {
+				actions.Change = sim.signMove(n, directory.Roster, id)
+			}
+		}
+		n.submitActions(actions)
+	}
+}
+
+// signMove returns a change of the address of n's member id, or in half of the cases of another member's.
+func (sim *simulation) signMove(n *node, roster *chain.Roster, id chain.ValidatorID) *chain.CertifiedChange {
+	moved := pickElement(sim.random, id, pickElement(sim.random, slices.Collect(roster.Occupied().All())...))
+	move := &chain.CertifiedChange{Change: roster.BuildMove(moved, fmt.Sprintf("moved-%d.test:1", sim.random.Uint32()))}
+	move.Signers.Set(id)
+	move.Signature = n.validator.signer.Sign(move.Change.SignBytes(sim.genesis.ID()))
+	return move
+}
+
+// approval is a vote key's approval of the proposal with a hash.
+type approval struct {
+	number uint32
+	hash   chain.Hash
+	key    chain.VoteKey
+}
+
+// checkActions follows the motions of the next block, and checks the authorization of its change to the roster next.
+// It reports whether that change is one of the scenario's.
+func (c *checker) checkActions(encoded []byte, next *chain.Roster) (isPlannedChange bool) {
+	sim, roster := c.simulation, c.getRoster()
+	actions, _ := wire.Decode(encoded, chain.ReadActions) // appendBlock has reported an unreadable record.
+	for _, motion := range actions.Motions {
+		key := roster.Members[motion.Validator].VoteKey
+		if motion.Height < c.minMotionHeights[key] {
+			sim.reportViolation(ViolationProposal, "block %d holds a motion that validator %d signed before its previous one was saved", c.getHeight()+1, motion.Validator)
+		}
+		c.minMotionHeights[key] = c.getHeight() + 1
+		if c.approvals[approval{motion.Number, motion.Hash, key}] = motion.Kind == chain.MotionApprove; motion.Kind == chain.MotionWithdraw {
+			sim.countEvent("proposals: withdrawals")
+		}
+	}
+	if slices.Equal(next.Members, roster.Members) || actions.Change == nil {
+		return false
+	}
+	switch signers := actions.Change.Signers; signers.Count() {
+	case 0:
+		sim.countEvent("proposals: applied")
+		if !c.hasApprovedProposal(actions.Change.Change) {
+			sim.reportViolation(ViolationProposal, "block %d changes the roster without the approvals of a quorum", c.getHeight()+1)
+		}
+	case 1:
+		sim.countEvent("proposals: moves")
+		for id, member := range roster.Members {
+			if signers.Has(chain.ValidatorID(id)) {
+				member.Address = next.Members[id].Address
+			}
+			if member != next.Members[id] {
+				sim.reportViolation(ViolationProposal, "one signer of block %d changed more than its address", c.getHeight()+1)
+			}
+		}
+		return false
+	}
+	return true
+}
+
+func (c *checker) hasApprovedProposal(change chain.RosterChange) bool {
+	return slices.ContainsFunc(c.getLatestBlock().directory.Governance.Proposals, func(open chain.OpenProposal) bool {
+		var approvedStake, totalStake uint64
+		for _, member := range c.getRoster().Members {
+			if totalStake += member.Stake; c.approvals[approval{open.Number, open.Hash, member.VoteKey}] {
+				approvedStake += member.Stake
+			}
+		}
+		return 3*approvedStake > 2*totalStake && slices.Equal(open.Proposal.Remove, change.Remove) && slices.Equal(open.Proposal.Add, change.Upsert)
+	})
+}
