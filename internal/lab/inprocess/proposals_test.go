@@ -1,0 +1,112 @@
+package inprocess
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/lab/devnet"
+	"github.com/bilvana/mixledger/internal/node"
+)
+
+func TestApprovalsSurviveLostDisksAndAnUnrelatedChange(t *testing.T) {
+	t.Parallel()
+	parameters := chain.GetDefaultParameters("")
+	parameters.SnapshotBlocks = 3
+	RunWithParameters(t, 4, parameters, func(t *testing.T, n *Network) {
+		number := n.OpenProposal(0, setParameter("collector_count", 2))
+		n.ApproveProposal(number, 0, 1)
+		n.RequireNoError(n.GetAdmin(1).Withdraw(t.Context(), number))
+		n.ApproveProposal(number, 2, 2)
+		n.ChangeRoster(setParameter("snapshot_blocks", 4), 1, 2, 3)
+		n.StopValidators(0)
+		n.RequireNoError(n.Validators[0].WipeData())
+		n.StartValidators(0)
+		n.WaitForStatus(0, "its votes", func(status node.Status) bool { return status.Ready })
+		if proposal := n.GetProposal(0, number); !proposal.IsApprovedBySelf || !slices.Equal(proposal.Missing, []string{"validator-001", "validator-003"}) {
+			t.Fatalf("the proposal is %+v, expected the approvals of validators 0 and 2", proposal)
+		}
+		n.ApproveProposal(number, 3)
+		n.WaitForProposalState(0, number, chain.ProposalApplied)
+		roster, err := n.GetAdmin(0).GetRoster(t.Context())
+		if n.RequireNoError(err); roster.Parameters.CollectorCount != 2 || roster.Parameters.SnapshotBlocks != 4 {
+			t.Fatalf("the parameters are %+v, expected both changes", roster.Parameters)
+		}
+	})
+}
+
+func TestRequestsOfAHaltTakeEffectInTheirOrder(t *testing.T) {
+	t.Parallel()
+	Run(t, 4, func(t *testing.T, n *Network) {
+		number, admin := n.OpenProposal(0, setParameter("collector_count", 2)), n.GetAdmin(0)
+		n.StopValidators(2, 3)
+		if err := admin.Approve(t.Context(), number); err == nil || !strings.Contains(err.Error(), "stays pending") {
+			t.Fatalf("the approval returned %v, expected it to stay pending", err)
+		}
+		if err := admin.Withdraw(t.Context(), number); err == nil || !strings.Contains(err.Error(), "was not made") {
+			t.Fatalf("the withdrawal returned %v, expected a refusal", err)
+		}
+		n.StartValidators(2, 3)
+		n.RequireNoError(admin.Withdraw(t.Context(), number))
+		time.Sleep(30 * time.Second)
+		if proposal := n.GetProposal(1, number); !proposal.IsOpen() || proposal.ApprovedStake != 0 {
+			t.Fatalf("the proposal is %+v, expected no approval", proposal)
+		}
+		n.RequireNoError(admin.Cancel(t.Context(), number))
+		n.WaitForProposalState(1, number, chain.ProposalCancelled)
+	})
+}
+
+func TestMemberWithoutLinksChangesItsAddressAlone(t *testing.T) {
+	t.Parallel()
+	Run(t, 4, func(t *testing.T, n *Network) {
+		const movedIndex = 1 // the only middle
+		phone, admin := n.OpenPhone(0), n.GetAdmin(movedIndex)
+		n.StopValidators(movedIndex)
+		n.ChangeRoster(setParameter("collector_count", 2), 0, 2, 3)
+		directory := n.Validators[movedIndex].Directory
+		config, err := node.LoadConfig(directory)
+		n.RequireNoError(err)
+		config.Listen = "127.0.0.9:20999"
+		n.RequireNoError(config.Save(directory))
+		n.StartValidators(movedIndex)
+		time.Sleep(30 * time.Second)
+		if status := n.GetStatus(movedIndex); status.Ready {
+			t.Fatal("the validator is ready at an address that the roster lacks")
+		}
+		n.RequireNoError(admin.MoveAddress(t.Context(), fmt.Sprint(devnet.LoopbackHost, ":1"))) // by mistake
+		n.RequireNoError(admin.MoveAddress(t.Context(), config.Listen))
+		n.WaitForStatus(movedIndex, "its votes", func(status node.Status) bool { return status.Ready })
+		n.ConfirmPayment(phone, "after", 1, 10)
+		if err := admin.MoveAddress(t.Context(), "127.0.0.9:2"); err == nil || !strings.Contains(err.Error(), "alone again in") {
+			t.Fatalf("the third move returned %v, expected a refusal", err)
+		}
+	})
+}
+
+func TestNetworkProposesToRemoveAStoppedMemberButNotOneThatOnlyCannotMix(t *testing.T) {
+	t.Parallel()
+	const stoppedIndex, closedIndex = 6, 0 // both entries
+	parameters := chain.GetDefaultParameters("")
+	parameters.AbsencePeriod, parameters.MixKeyEpochBlocks = 140*time.Second, 6
+	RunWithParameters(t, 7, parameters, func(t *testing.T, n *Network) {
+		n.SetPortClosed(closedIndex, true)
+		n.WaitForStatus(1, "the exclusion of the entry", func(status node.Status) bool { return !status.Members[closedIndex].Live })
+		n.StopValidators(stoppedIndex)
+		time.Sleep(200 * time.Second)
+		proposals, err := n.GetAdmin(1).ListProposals(t.Context())
+		if n.RequireNoError(err); len(proposals) != 1 || proposals[0].Summary != "remove validator-006" || proposals[0].Author != "" {
+			t.Fatalf("the proposals are %+v, expected the removal of validator 6", proposals)
+		}
+		for _, expected := range []string{"validator-006 has been silent for", "then has 35.0%", "a third of the stake: 3 -> 2", "members of layer 1: 3 -> 2"} {
+			if !strings.Contains(proposals[0].Effect, expected) {
+				t.Errorf("the effect lacks %q:\n%s", expected, proposals[0].Effect)
+			}
+		}
+		n.ApproveProposal(1, 0, 1, 2, 3, 4)
+		n.WaitForProposalState(1, 1, chain.ProposalApplied)
+	})
+}
