@@ -46,6 +46,12 @@ func BenchmarkPeakBlock(b *testing.B) {
 	}{
 		{name: "default"},
 		{name: "3000_payments", paymentCount: 3000},
+		{name: "100000_payments", paymentCount: 100_000, validatorCount: 90},
+		{name: "100000_payments_half_without_avx512", paymentCount: 100_000, validatorCount: 90, inject: func(n *testNetwork) {
+			for index := 0; index < len(n.nodes); index += 2 {
+				n.nodes[index].slowdownPercent = 200
+			}
+		}},
 		{name: "150000_payments", paymentCount: 150_000},
 		{name: "300000_payments_data_centre", paymentCount: 300_000, validatorCount: 60, getLink: func(int) linkProfile { return dataCentreLink }},
 		{name: "uneven_links", getLink: getUnevenLink},

@@ -101,7 +101,7 @@ func (node *testNode) getComputationTime() time.Duration {
 	if !node.network.chargesComputation {
 		return 0
 	}
-	return time.Since(node.callStartedAt)
+	return time.Since(node.callStartedAt) * time.Duration(100+node.slowdownPercent) / 100
 }
 
 func (node *testNode) runCall(call func() error) {

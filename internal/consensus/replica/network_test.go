@@ -143,6 +143,8 @@ type testNode struct {
 	computationTime                      time.Duration
 	highestVoteHeight                    uint64
 	resumedAt                            time.Time
+	// slowdownPercent is added to each charged computation.
+	slowdownPercent int
 }
 
 func startNetwork(t testing.TB, count int, options ...func(*testNetwork)) *testNetwork {

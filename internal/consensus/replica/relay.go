@@ -13,6 +13,10 @@ import (
 const (
 	// quorumWaveShare of the stake gets the block before the rest. Above a quorum, it covers slow and failed voters.
 	quorumWaveShare = 0.78
+	// exitLeadUploadTime is the upload time of the last ranges, which the exits get before the second wave. That is
+	// about 0.45 s, in which they finish the block and answer. The second wave gets the earlier ranges together with
+	// them, so that a slow CPU has the whole transfer to check them.
+	exitLeadUploadTime = time.Second
 	// repairDelay is the silence, after the proposal, that makes a validator ask for shards.
 	repairDelay = 300 * time.Millisecond
 	// repairSourceCount peers are asked in each attempt after the first, which shows that few hold the stripe.
@@ -109,11 +113,15 @@ func (s *shardRelay) relayShard(shard *protocol.Shard) {
 	// A wave arrives at about three times the uplink rate, so a paced validator gets its shards in each wave in turn.
 	paced, pacedWave := s.plan.Paced.Intersect(recipients), max(0, s.relayedCount-1)%len(wavePriorities)
 	s.relayedCount++
+	priorities := wavePriorities
+	if s.computeUploadTime((len(s.plan.Ranges)-shard.Stripe.Lane)*shard.Stripe.LaneSize) > exitLeadUploadTime {
+		priorities[1] = priorities[0]
+	}
 	for index, wave := range s.getWaves() {
 		if wave = wave.Intersect(recipients).Subtract(paced); index == pacedWave {
 			wave = wave.Union(paced)
 		}
-		s.outbox.broadcast(wave, wavePriorities[index], false, shard)
+		s.outbox.broadcast(wave, priorities[index], false, shard)
 	}
 }
 
@@ -136,7 +144,7 @@ func (s *shardRelay) estimateUpload() {
 	case waves[0].Has(s.self):
 		s.servedAt = s.clock.now
 	default:
-		s.servedAt = s.clock.now.Add(s.uploadTime / 2) // The proposal follows the first wave.
+		s.servedAt = s.clock.now.Add(min(s.uploadTime, exitLeadUploadTime) / 2) // The proposal follows the first wave.
 	}
 }
 

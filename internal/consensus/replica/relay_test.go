@@ -202,3 +202,33 @@ func TestCommittedPeersRepairAnEntryBeforeTheirReplies(t *testing.T) {
 			sources.Count(), repairBytes, maxUrgentRepairBytes)
 	}
 }
+
+// A slow CPU in the second wave needs the whole transfer of a large block to check it.
+func TestExitsPrecedeTheSecondWaveOnlyInTheLastRanges(t *testing.T) {
+	for name, test := range map[string]struct {
+		uplinkBitsPerSecond int64
+		expectsSharedLanes  bool
+	}{"short upload": {20e6, false}, "long upload": {1e6, true}} {
+		t.Run(name, func(t *testing.T) {
+			link := linkProfile{test.uplinkBitsPerSecond, 100e6, 30 * time.Millisecond, 0}
+			n := startNetwork(t, 12, useLinks(func(int) linkProfile { return link }), func(n *testNetwork) {
+				n.addAccounts(3000)
+				n.accountsPerRange = len(n.keys) / 2
+			})
+			n.runBlocks(1)
+			n.submitToExits(3000)
+			proposer, priorities := n.getProposer().id, make(map[int]Priority)
+			n.filter = func(_, to chain.ValidatorID, message protocol.Message) bool {
+				shard, isShard := message.(*protocol.Shard)
+				if isShard && to != proposer && n.genesis.Members[to].Layer == chain.LayerEntry && n.priority != PriorityBulk {
+					priorities[shard.Stripe.Lane] = n.priority
+				}
+				return true
+			}
+			n.runToHeight(2, 3*slotLength)
+			if isShared := priorities[0] == PriorityExits; isShared != test.expectsSharedLanes || priorities[1] != PriorityQuorum {
+				t.Fatalf("the entries got the lanes with the priorities %v", priorities)
+			}
+		})
+	}
+}
