@@ -31,4 +31,4 @@ kept its age, so they started again each time (`TestRosterCheckEndsAlthoughPeers
 loss just after the removal.
 
 **Tests.** `TestCopiesThatWereDamagedAfterTheLastScrubDoNotCountInARemoval`, `TestTruncatedAndCorruptRecordsAreMissingUntilTheyAreReplaced`,
-`TestRemovalThatWasAcceptedInAHaltWaitsUntilTheHistoryIsRepaired`.
+`TestRemovalThatWasApprovedBeforeAHaltWaitsUntilTheHistoryIsRepaired`.

@@ -175,8 +175,6 @@ func TestInvalidMotionsAreRefused(t *testing.T) {
 	forged.Motions[0].Validator = 2
 	otherContent.Motions[0].Hash[0]++
 	otherContent.Motions[0].Signature = n.Sign(t, chaintest.NewBitmap(1), otherContent.Motions[0].SignBytes(n.Genesis.ID()))
-	rogue := chaintest.NewValidator("rogue").Member
-	rogue.Possession = n.Genesis.Members[0].Possession
 	for expected, actions := range map[string]chain.Actions{
 		"invalid signature":    forged,
 		"has the hash":         otherContent,
@@ -185,7 +183,6 @@ func TestInvalidMotionsAreRefused(t *testing.T) {
 		"only its author":      n.signMotions(cancellation, 1),
 		"open as proposal 1":   n.signOpening(0, setStake("v1", 2)),
 		"changes nothing":      n.signOpening(1, setStake("v1", 1)),
-		"possession":           n.signOpening(1, chain.Proposal{Add: []chain.Member{rogue}}),
 		"or is misspelled":     n.signOpening(1, setParameter("Snapshot_Blocks", 5)),
 		"two different":        n.signOpening(1, chain.Proposal{Roles: &chain.Roles{}}),
 		`"v9" is not a member`: n.signOpening(1, chain.Proposal{Remove: []string{"v9"}}),
@@ -240,6 +237,30 @@ func TestConflictingChangeSupersedesAProposal(t *testing.T) {
 			n.requireState(number, chain.ProposalSuperseded)
 		})
 	}
+}
+
+// countingScheme counts the proofs of possession that it verifies.
+type countingScheme struct {
+	chain.Scheme
+	possessionCount int
+}
+
+func (s *countingScheme) VerifyPossession(key chain.VoteKey, proof chain.Signature) bool {
+	s.possessionCount++
+	return s.Scheme.VerifyPossession(key, proof)
+}
+
+func TestPossessionIsVerifiedOnlyAfterAQuorumHasApproved(t *testing.T) {
+	n, rogue := newGovernedNetwork(t, 4), chaintest.NewValidator("rogue").Member
+	rogue.Possession = n.Genesis.Members[0].Possession
+	scheme, opening := &countingScheme{Scheme: n.Scheme}, n.signOpening(0, chain.Proposal{Add: []chain.Member{rogue}})
+	openingErr := n.Directory.CheckMotion(scheme, n.Genesis.ID(), opening.Motions[0])
+	n.Commit(t, opening)
+	if _, err := n.Directory.CheckChange(scheme, n.Genesis.ID(), *n.buildChange(1).Change); openingErr != nil || err == nil || scheme.possessionCount > 0 {
+		t.Fatalf("%d proofs were verified, expected 0; errors %v and %v", scheme.possessionCount, openingErr, err)
+	}
+	n.commitMotions(chain.MotionApprove, 1, 0, 1, 2)
+	n.requireRefusal("possession", n.buildChange(1))
 }
 
 func TestProposalExpires(t *testing.T) {
@@ -362,5 +383,48 @@ func TestUpgradeNeedsFourFifthsOfTheStake(t *testing.T) {
 	n.commitMotions(chain.MotionApprove, number, 8)
 	if n.Commit(t, n.buildChange(number)); n.Directory.Roster.Upgrade == nil {
 		t.Fatal("the roster has no upgrade")
+	}
+}
+
+// BenchmarkGovernance measures an empty block and a full one at 240 validators, with and without the most that 80 faulty ones can store.
+func BenchmarkGovernance(b *testing.B) {
+	for _, faultyCount := range []chain.ValidatorID{0, 80} {
+		n := chaintest.NewNetwork(b, 240, chain.GetDefaultParameters(""))
+		var added []chain.Member
+		for index := range 20 {
+			added = append(added, chaintest.NewValidator(fmt.Sprint("added", index)).Member)
+		}
+		commitMotion := func(id chain.ValidatorID, proposal chain.Proposal) {
+			motion := n.SignMotion(b, id, chain.Motion{Kind: chain.MotionOpen, Proposal: &proposal})
+			n.Proof.Header.Height++
+			var err error
+			if n.Directory, err = n.Directory.Apply(n.Scheme, n.Genesis, n.Proof.Header.Height, 0, chain.Actions{Motions: []chain.Motion{motion}}); err != nil {
+				b.Fatal(err)
+			}
+		}
+		commitMotion(239, setStake("v0", 2))
+		for id := range faultyCount {
+			for index := range chain.MaxMemberProposals {
+				commitMotion(id, chain.Proposal{Add: added, Remove: []string{fmt.Sprint("v", index)}})
+			}
+		}
+		var approvals chain.Actions
+		for id := range chain.ValidatorID(chain.MaxMotions) {
+			approvals.Motions = append(approvals.Motions, n.SignMotion(b, 100+id, chain.Motion{Kind: chain.MotionApprove, Number: 1}))
+		}
+		change := chain.Actions{Change: n.Approve(b, chain.RosterChange{Remove: []string{"v200"}})}
+		for name, actions := range map[string]chain.Actions{"empty": {}, "approvals": approvals, "change": change} {
+			b.Run(fmt.Sprintf("faulty=%d/%s", faultyCount, name), func(b *testing.B) {
+				for b.Loop() {
+					next, err := n.Directory.Apply(n.Scheme, n.Genesis, n.Proof.Header.Height+1, 0, actions)
+					if err != nil {
+						b.Fatal(err)
+					}
+					next.Hash()
+				}
+				b.ReportMetric(float64(len(n.Directory.Governance.Append(nil))), "stored-B")
+				b.ReportMetric(float64(len(actions.Append(nil))), "block-B")
+			})
+		}
 	}
 }

@@ -102,7 +102,7 @@ func (d *Directory) CheckMotion(scheme Scheme, chainID Hash, motion Motion) erro
 	size, author := len(motion.Append(nil)), d.Roster.Members[id].Name
 	var err error
 	if motion.Kind == MotionOpen {
-		err = d.checkOpening(scheme, author, motion.Proposal)
+		err = d.checkOpening(author, motion.Proposal)
 	} else {
 		err = d.checkReference(author, motion)
 	}
@@ -117,7 +117,7 @@ func (d *Directory) CheckMotion(scheme Scheme, chainID Hash, motion Motion) erro
 	return nil
 }
 
-func (d *Directory) checkOpening(scheme Scheme, author string, proposal *Proposal) error {
+func (d *Directory) checkOpening(author string, proposal *Proposal) error {
 	encoded := proposal.Append(nil)
 	count, size, hash := 1, len(encoded), hashProposal(encoded)
 	for _, open := range d.Governance.Proposals {
@@ -132,7 +132,7 @@ func (d *Directory) checkOpening(scheme Scheme, author string, proposal *Proposa
 		return fmt.Errorf("validator %s would have %d open proposals of %d bytes, expected at most %d and %d; cancel one, or propose less",
 			author, count, size, MaxMemberProposals, MaxMemberProposalBytes)
 	}
-	return proposal.Validate(scheme, d.Roster)
+	return proposal.Validate(d.Roster)
 }
 
 // ErrAlreadyApproved reports a repeated approval.

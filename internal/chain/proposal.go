@@ -151,8 +151,9 @@ func (p *Proposal) ComputeRoster(roster *Roster) (change RosterChange, next *Ros
 	return change, next, err
 }
 
-// Validate returns an error unless p may be opened under roster.
-func (p *Proposal) Validate(scheme Scheme, roster *Roster) error {
+// Validate returns an error unless p may be opened under roster. It leaves the proofs of possession to the approvers and
+// to the block that applies p, since each faulty member could otherwise cost every proposer 64 pairings.
+func (p *Proposal) Validate(roster *Roster) error {
 	_, next, err := p.ComputeRoster(roster)
 	if err != nil {
 		return err
@@ -171,11 +172,9 @@ func (p *Proposal) Validate(scheme Scheme, roster *Roster) error {
 		return errors.New("the proposal changes nothing")
 	}
 	if p.Roles != nil {
-		if err := p.Roles.Validate(); err != nil {
-			return err
-		}
+		return p.Roles.Validate()
 	}
-	return VerifyPossessions(scheme, p.Add)
+	return nil
 }
 
 // FindMember returns the index of the first member with name, or -1.

@@ -80,7 +80,7 @@ func (n *Node) commitMotion(ctx context.Context, motion chain.Motion) (openedNum
 		case !isMember:
 			return 0, errNotMember
 		case checked == nil && !n.replicaStatus.Load().CaughtUp:
-			return 0, errNotReady
+			continue
 		case checked == nil || record.LastMotionHeight > motion.Height:
 			motion.Validator, motion.Height = self, directory.Governance.Height
 			motion.Signature = n.signer.Sign(motion.SignBytes(n.genesis.ID()))

@@ -120,6 +120,9 @@ func (n *Node) Approve(ctx context.Context, number uint32) error {
 
 // checkApproval holds the checks that blocks cannot make. Every quorum includes validators that made them.
 func (n *Node) checkApproval(roster *chain.Roster, proposal *chain.Proposal) error {
+	if err := chain.VerifyPossessions(&n.scheme, proposal.Add); err != nil {
+		return err
+	}
 	return n.checkRetiredKeys(roster, proposal)
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/chain/chaintest"
 	"github.com/bilvana/mixledger/internal/lab/devnet"
 	"github.com/bilvana/mixledger/internal/node"
 )
@@ -57,6 +58,18 @@ func TestRequestsOfAHaltTakeEffectInTheirOrder(t *testing.T) {
 		}
 		n.RequireNoError(admin.Cancel(t.Context(), number))
 		n.WaitForProposalState(1, number, chain.ProposalCancelled)
+	})
+}
+
+func TestValidatorApprovesNoKeyWithoutAProofOfPossession(t *testing.T) {
+	t.Parallel()
+	Run(t, 3, func(t *testing.T, n *Network) {
+		rogue := chaintest.NewValidator("rogue").Member
+		rogue.Possession = n.Genesis.Members[0].Possession
+		number := n.OpenProposal(0, chain.Proposal{Add: []chain.Member{rogue}})
+		if err := n.GetAdmin(1).Approve(t.Context(), number); err == nil || !strings.Contains(err.Error(), "possession") {
+			t.Fatalf("the approval returned %v, expected a refusal", err)
+		}
 	})
 }
 

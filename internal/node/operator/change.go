@@ -2,6 +2,7 @@ package operator
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -46,7 +47,7 @@ func BuildProposal(ctx context.Context, roster *chain.Roster, options ProposalOp
 	if err != nil {
 		return proposal, err
 	}
-	return proposal, proposal.Validate(new(bls.Scheme), roster)
+	return proposal, cmp.Or(proposal.Validate(roster), chain.VerifyPossessions(new(bls.Scheme), proposal.Add))
 }
 
 func loadCandidate(ctx context.Context, source string) (chain.Member, error) {
