@@ -120,6 +120,29 @@ it, and the slowest 1% of each part 13.1 and 7.4 s. The four changes above and t
 The last frame left at 6.9 s. The last exits to reply were slower machines, with 1.27 times their layer's CPU time, and a tenth of the exits made up 59% of them. In about half of the slots
 one entry or a few sent their last frames after 10 s, which is the p99.9 of 21.4 s. A tenth of the phones changed their entries after the cold start.
 
+## Machines without AVX-512
+
+Such a validator needs 1.3 s for a block of 96,000 payments, by its profile: 0.77 s for signatures, 0.25 s to execute, 0.19 s for the trees and 0.07 s to parse. The second wave got that block
+within 1.1 s, after 0.85 s in which it had nothing to do. It now gets all but the last ranges together with the exits, whose lead is thus at most 0.45 s. Blocks of the design point are too small to be affected.
+
+| `BenchmarkPeakBlock`, 100,000 payments, from the hand-off; two runs each | commit before | after | last exit executes, before | after |
+|---|---|---|---|---|
+| all fast | 2.58, 2.56 s | 2.48, 2.48 s | 1.36, 1.35 s | 1.94, 1.94 s |
+| half with a third of the speed | 3.44, 3.54 s | 3.22, 3.13 s | 1.86, 1.96 s | 2.53, 2.46 s |
+
+The exits lose nothing by executing later, since their replies wait for the second wave's shards in any case. The proposer also gets the last lane later, so it replaces a dead builder up to 0.6 s later (derived).
+
+With this change alone (a34bc4c7), `quarter-million.toml` with AVX-512 off on every other machine had a **p99 of 18.97 s**, against 21.1 s: one run each, on different machines. The last frames left at 7.2 to 10.4 s.
+The commit was at 4.2 to 4.5 s and so hardly earlier, which means that I cannot credit the whole difference to the change. The first frames left 0.15 s after the commit: each of its 20 exits answers four times the payments of one among 80.
+
+I looked for a cheaper signature check again, and built none of these (all derived).
+
+| idea | saves, of 7.7 µs a signature with AVX2 | why not |
+|---|---|---|
+| One sum over the block with 13-bit digits | 1.8 µs before cache misses | Its buckets take 13 MB or more, and their sum follows the last lane. |
+| Coefficients for which the key's factor is also short, from a half extended gcd | 0.9 µs | It costs 0.35 µs more with IFMA, and no proof covers such coefficients in an aggregate. |
+| A prevote before the check, and the precommit after it | none, but 0.17 s of overlap | It changes the rule that safety rests on. |
+
 ## Many accounts that do not pay
 
 A quarter of `national.toml` has 1.5 million accounts, of which the first 75,000 pay. After the step of the load its blocks overflowed for three slots, with a p99 of 25 to 35 s, and the commit stayed near 4 s
