@@ -1,5 +1,5 @@
 # promtool test rules alerts_test.yml
-rule_files: [alerts.yml]
+rule_files: [alerts.yml, network-alerts.yml]
 evaluation_interval: 15s
 tests:
   - name: a member keeps dropping off, and its state changes
@@ -90,3 +90,33 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, reason: socket/socket_receive_overflow}
             exp_annotations: {summary: "The kernel discards datagrams before the validator reads them. Check the CPU and the socket buffer."}
+  - name: the observer restarts, one member stays silent, and a proposal has no approval yet
+    interval: 1m
+    input_series:
+      - series: mixledger_network_ready_stake_ratio
+        values: '0.95 0 0.5 0.95x70 0.7x10'
+      - series: 'mixledger_network_member_reporting{member="v7"}'
+        values: '0x80'
+      - series: 'mixledger_network_member_reporting{member="v8"}'
+        values: '1 0 0 1x80'
+      - series: 'mixledger_network_proposal_approved_ratio{proposal="3"}'
+        values: '0x20'
+    alert_rule_test:
+      - eval_time: 2m45s
+        alertname: MixledgerNetworkMarginLow
+        exp_alerts: []
+      - eval_time: 80m
+        alertname: MixledgerNetworkMarginLow
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "One more validator, or another tenth of the stake, can stop blocks."}
+      - eval_time: 65m
+        alertname: MixledgerNetworkMemberSilent
+        exp_alerts:
+          - exp_labels: {severity: warning, member: v7}
+            exp_annotations: {summary: "Validator v7 has sent no valid summary for an hour."}
+      - eval_time: 15m
+        alertname: MixledgerNetworkProposalOpen
+        exp_alerts:
+          - exp_labels: {severity: info, proposal: "3"}
+            exp_annotations: {summary: "Proposal 3 awaits the operators' decision."}

@@ -25,6 +25,7 @@ type commands struct {
 	Init      initCommand      `cmd:"" help:"Create a validator's keys, configuration and public descriptor."`
 	Genesis   genesisCommands  `cmd:"" help:"Assemble, verify or install a genesis."`
 	Status    statusCommand    `cmd:"" help:"Show a running validator's health."`
+	Login     loginCommand     `cmd:"" help:"Print a link to the network's page that can approve proposals, valid until the validator restarts."`
 	Roster    rosterCommands   `cmd:"" help:"List or change the validators and the protocol parameters."`
 	Restart   restartCommands  `cmd:"" help:"Upgrade the network, or resume it after a third of the stake lost its disks."`
 	Wallet    walletCommand    `cmd:"" help:"Create, run and use a wallet."`

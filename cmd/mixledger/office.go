@@ -22,6 +22,7 @@ type officeCommand struct {
 	Serve         officeServeCommand         `cmd:"" help:"Run the console, in which the office works in a browser."`
 	Inbox         officeInboxCommand         `cmd:"" help:"Review and sign the console's requests in a browser, on an approver's own computer."`
 	Reports       officeReportsCommand       `cmd:"" help:"Read the audit reports in a browser, on an auditor's own computer."`
+	Network       officeNetworkCommand       `cmd:"" help:"Serve the page and the Prometheus metrics of all validators."`
 	Backup        officeBackupCommand        `cmd:"" help:"Write an encrypted backup of the console's records, also while it runs."`
 	Restore       officeRestoreCommand       `cmd:"" help:"Create the console's records from a backup."`
 	Issue         officeIssueCommand         `cmd:"" help:"Propose to create money in an account."`

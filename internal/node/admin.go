@@ -10,6 +10,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/base/connlimit"
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/node/overview"
 )
 
 const (
@@ -59,6 +60,7 @@ func (n *Node) serveAdmin(ctx context.Context) error {
 	})
 	n.addProposalRoutes(routes)
 	n.addRestartRoutes(routes)
+	overview.AddRoutes(routes, n.getNetworkView, true)
 	if fallback := n.environment.AdminFallback; fallback != nil {
 		routes.Handle(adminFallbackPattern, fallback)
 	}

@@ -7,16 +7,18 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/bilvana/mixledger/internal/base/hostcheck"
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
 // Invariant: the admin server changes nothing for a caller that cannot read AdminTokenFile.
 //
 // The token is valid for one process, and is written once that process holds the port. Whoever binds the port while the
-// validator is down therefore collects only expired tokens. It is never a cookie, which a browser would send to every
-// port of the host, and with other sites' requests.
+// validator is down therefore collects only expired tokens. A browser gets a derived token, and never as a cookie, which
+// it would send to every port of the host and with other sites' requests.
 
 // AdminTokenFile is the entry of a node directory that holds the running validator's token.
 const AdminTokenFile = "admin-token"
@@ -28,6 +30,13 @@ func ReadAdminToken(directory string) (string, error) {
 		return "", fmt.Errorf("read the admin token, which a running validator writes for its own user: %w", err)
 	}
 	return string(token), nil
+}
+
+// DerivePageToken returns a token that can only approve proposals. token itself can also run a staged binary.
+func DerivePageToken(token string) string { return chain.ComputeHash("page token", []byte(token)).String()[:32] }
+
+func hasToken(request *http.Request, token string) bool {
+	return subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+token)) == 1
 }
 
 func createAdminToken(directory string) (string, error) {
@@ -46,7 +55,8 @@ func guardAdmin(routes *http.ServeMux, token string, hosts []string) http.Handle
 		_, pattern := routes.Handler(request)
 		isRead := request.Method == http.MethodGet || request.Method == http.MethodHead
 		switch {
-		case subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+token)) == 1:
+		case hasToken(request, token):
+		case strings.HasSuffix(request.URL.Path, "/approve") && hasToken(request, DerivePageToken(token)):
 		case pattern == "GET /healthz" || pattern == "GET /readyz":
 		case !hostcheck.IsAllowed(request, hosts):
 			http.Error(response, fmt.Sprintf("host %q is not in admin_hosts of %s; add it, or use the IP address", request.Host, ConfigFile),

@@ -41,6 +41,7 @@ func TestAdminServerNeedsTheCurrentTokenAndAKnownHost(t *testing.T) {
 			{http.MethodGet, "/readyz", "other.example.org", "", http.StatusOK},
 			{http.MethodPost, "/restart", "", "", http.StatusUnauthorized},
 			{http.MethodPost, "/restart", "", expiredToken, http.StatusUnauthorized},
+			{http.MethodPost, "/restart", "", node.DerivePageToken(token), http.StatusUnauthorized},
 			{http.MethodPost, "/restart", "rebound.example.org", "", http.StatusMisdirectedRequest},
 			{http.MethodPost, "/restart", "", token, http.StatusBadRequest}, // The handler refuses height 0.
 		} {

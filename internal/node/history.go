@@ -11,14 +11,12 @@ import (
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/blocksync"
+	"github.com/bilvana/mixledger/internal/node/overview"
 	"github.com/bilvana/mixledger/internal/storage/history"
 	"github.com/bilvana/mixledger/internal/storage/store"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 	"github.com/bilvana/mixledger/internal/transport/egress"
 )
-
-// minDaysUntilFull is the least time that the status leaves an operator to get a larger disk.
-const minDaysUntilFull = 30
 
 // shareDirectory creates the directory at path again if it is deleted, since the share can be rebuilt.
 type shareDirectory struct {
@@ -140,7 +138,7 @@ func (s *Status) buildDiskRow() ReportRow {
 	if days >= history.MaxDaysUntilFull {
 		value = fmt.Sprintf("%.1f GB", float64(s.DiskFreeBytes)/1e9)
 	}
-	return ReportRow{"Disk left", value, s.DiskFreeBytes < minDiskFree || days < minDaysUntilFull}
+	return ReportRow{"Disk left", value, s.DiskFreeBytes < overview.MinDiskFreeBytes || days < overview.MinDaysUntilFull}
 }
 
 func (s *Status) buildHistoryRow() ReportRow {

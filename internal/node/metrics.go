@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/bilvana/mixledger/internal/node/overview"
 	"github.com/bilvana/mixledger/internal/transport/egress"
 )
 
@@ -17,13 +18,6 @@ func newMetricsHandler(getStatus func() Status) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), statusCollector(getStatus))
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
-}
-
-func convertBool(value bool) float64 {
-	if value {
-		return 1
-	}
-	return 0
 }
 
 // statusCollector exports a Status. It is an unchecked collector, since drop reasons appear as they occur.
@@ -41,8 +35,8 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	status := c()
 	emit("build_info", "The running release and the format of the next block.", 1, prometheus.Labels{"version": status.Version, "format": fmt.Sprint(status.Format)})
-	emit("ready", "1 if the validator votes, reaches a quorum that votes and has a recent block.", convertBool(status.Ready), nil)
-	emit("halted", "1 if the last block is older than four and a half slots.", convertBool(status.IsHalted()), nil)
+	emit("ready", "1 if the validator votes, reaches a quorum that votes and has a recent block.", overview.ConvertBool(status.Ready), nil)
+	emit("halted", "1 if the last block is older than four and a half slots.", overview.ConvertBool(status.IsHalted()), nil)
 	if status.Name != "" {
 		emit("quorum_margin_ratio", "Share of stake that votes reliably, minus two-thirds.", status.ComputeQuorumMargin(), nil)
 		emit("tolerated_failures", "How many more validators may fail, whichever they are; -1 without a quorum.", float64(status.CountToleratedFailures()), nil)
@@ -65,7 +59,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	emit("history_at_risk_segments", "Segments that a tolerated failure could make unreadable.", float64(status.History.AtRiskCount), nil)
 	emit("peers", "Validators with an established link.", float64(status.ConnectedPeers), nil)
 	emit("phones", "Connected phones.", float64(status.PhoneCount), nil)
-	emit("phone_port_closed", "1 if this entry admits no datagram from a host that it has not sent to.", convertBool(status.PhoneAccess.PortClosed), nil)
+	emit("phone_port_closed", "1 if this entry admits no datagram from a host that it has not sent to.", overview.ConvertBool(status.PhoneAccess.PortClosed), nil)
 	emit("host_warnings", "Settings of the host that the validator could not correct.", float64(len(status.listHostRows())), nil)
 	emit("mix_queue_depth", "Packets held at the start of the slot.", float64(status.Mix.QueueDepth), nil)
 	emit("mix_lateness_p99_seconds", "99th percentile of mix departure lateness over the last 30 to 60 s.", status.RecentLatenessP99.Seconds(), nil)

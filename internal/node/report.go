@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/node/overview"
 	"github.com/bilvana/mixledger/internal/transport/peerwatch"
 	"github.com/bilvana/mixledger/internal/transport/udp"
 )
@@ -20,9 +21,7 @@ const (
 	minQuorumMargin = 0.1
 	minLivePercent  = 80
 	maxLoopFailures = 0.1
-	maxLateness     = 200 * time.Millisecond
 	maxClockOffset  = time.Second
-	minDiskFree     = 10 << 30
 )
 
 // ReportRow is one line of `mixledger status` and of the status page.
@@ -128,21 +127,27 @@ func (s *Status) listNetworkRows() []ReportRow {
 		}
 	}
 	rows := []ReportRow{
-		{"Quorum margin", s.describeMargin(), s.CountToleratedFailures() < 1 ||
-			s.ComputeQuorumMargin() < minQuorumMargin},
+		s.buildMarginRow(),
 		s.buildStopRow("the others hold a quorum and mix in its layer"),
 		{"Unreachable", formatNames(unreachable), len(unreachable) > 0},
 		{"Abstaining", formatNames(abstaining), len(abstaining) > 0},
 		{"Degraded", formatNames(suspects), len(suspects) > 0},
 		{"Droppers", formatNames(droppers), len(droppers) > 0},
 	}
-	rows = append(rows, s.listRouterRows()...)
+	return slices.Concat(rows, s.listRouterRows(), s.listLayerRows(), s.listCohortRows())
+}
+
+func (s *Status) buildMarginRow() ReportRow {
+	return ReportRow{"Quorum margin", s.describeMargin(), s.CountToleratedFailures() < 1 || s.ComputeQuorumMargin() < minQuorumMargin}
+}
+
+func (s *Status) listLayerRows() (rows []ReportRow) {
 	for index, layer := range s.Layers {
 		text := fmt.Sprintf("%d of %d live", layer.Live, layer.Members)
 		rows = append(rows, ReportRow{fmt.Sprintf("Layer %d", index+1), text,
 			100*layer.Live < minLivePercent*layer.Members})
 	}
-	return append(rows, s.listCohortRows()...)
+	return rows
 }
 
 // listCohortRows returns an entry's advice on cohort_count. It follows from its own phones only, so no peer can cause it.
@@ -196,7 +201,7 @@ func (s *Status) ListReportRows() []ReportRow {
 	lossText := fmt.Sprintf("%.1f%% in the last six slots, on paths without a suspect", 100*lossRatio)
 	rows = append(rows, []ReportRow{
 		{"Loop loss", lossText, lossRatio > maxLoopFailures},
-		{"Mix lateness", fmt.Sprintf("p99 at most %v", s.RecentLatenessP99), s.RecentLatenessP99 > maxLateness},
+		{"Mix lateness", fmt.Sprintf("p99 at most %v", s.RecentLatenessP99), s.RecentLatenessP99 > overview.MaxLateness},
 		{"Queue depth", fmt.Sprintf("%d packets, %d transactions", s.Mix.QueueDepth, s.Replica.PoolSize), false},
 		{"Connections", fmt.Sprintf("%d validators, %d phones", s.ConnectedPeers, s.PhoneCount), false},
 		s.PhoneAccess.buildReportRow(s.Layer),

@@ -166,7 +166,7 @@ func (n *Node) GetStatus() Status {
 	components := map[string]map[string]uint64{
 		"mesh": meshTotals.Drops, "egress": egressTotals.Drops, "phonelink": phoneTotals.Drops,
 		"mix": status.Mix.Drops, "replica": status.Replica.Drops,
-		"node": {"inbox_full": n.inbox.getDropCount(), "malformed_heartbeat": n.malformedHeartbeats.Load()},
+		"node": {"inbox_full": n.inbox.getDropCount(), "malformed_heartbeat": n.malformedHeartbeats.Load(), "invalid_summary": n.refusedSummaries.Load()},
 	}
 	status.PhoneAccess, components["websocket"] = n.getPhoneAccess()
 	status.assessHealth()

@@ -44,6 +44,8 @@ const (
 	// KindLinkReport has no type here, since package node handles it.
 	KindLinkReport
 	KindForkEvidence
+	// KindSummary precedes an overview.Summary, which package node handles.
+	KindSummary
 )
 
 // Message is a pointer to one of this package's message types.

@@ -27,9 +27,9 @@ type method[Request, Response any] struct {
 	roles ledger.RoleSet
 }
 
-// readsHistory reports whether the method at path serves only certified history, which is true however old it is.
-func readsHistory(path string) bool {
-	return path == proofMethod.path || path == blocksMethod.path || path == allocationMethod.path
+// isServedWhileBehind reports whether the method at path serves only what is dated, and so is true however old it is.
+func isServedWhileBehind(path string) bool {
+	return path == proofMethod.path || path == blocksMethod.path || path == allocationMethod.path || path == networkMethod.path
 }
 
 // officers excludes the payer, whose machine runs unattended, and the token authority.

@@ -104,6 +104,7 @@ func newHandler(config Config) http.Handler {
 	registerMethod(h, repeatsMethod, call.findRepeats)
 	registerMethod(h, previousPayoutMethod, call.findPreviousPayout)
 	registerMethod(h, equalRecordMethod, call.findEqualRecord)
+	registerMethod(h, networkMethod, call.readNetworkReport)
 	registerMethod(h, blocksMethod, call.readBlocks)
 	registerMethod(h, allocationMethod, call.readAllocation)
 	return http.MaxBytesHandler(h, maxRequestSize)
@@ -170,7 +171,7 @@ func getConnectionState(request *http.Request) tls.ConnectionState {
 // authorize returns the caller's roles at the time of the request. Without one of required, it answers and returns 0.
 func (h *handler) authorize(writer http.ResponseWriter, request *http.Request, required ledger.RoleSet) ledger.RoleSet {
 	roles, err := h.findRoles(getConnectionState(request))
-	if roles&required != 0 && (err == nil || readsHistory(request.URL.Path)) {
+	if roles&required != 0 && (err == nil || isServedWhileBehind(request.URL.Path)) {
 		return roles
 	}
 	switch writer.Header().Set("Connection", "close"); {
@@ -194,7 +195,7 @@ func (h *handler) runLimited(request *http.Request, execute func(*ledgerstate.St
 		return request.Context().Err()
 	}
 	state, err := h.Backend.GetState()
-	if state == nil || err != nil && !readsHistory(request.URL.Path) {
+	if state == nil || err != nil && !isServedWhileBehind(request.URL.Path) {
 		return err
 	}
 	return execute(state)

@@ -1,0 +1,62 @@
+package node_test
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/lab/inprocess"
+	"github.com/bilvana/mixledger/internal/node"
+	"github.com/bilvana/mixledger/internal/office/api"
+	"github.com/bilvana/mixledger/internal/office/networkpage"
+	"github.com/bilvana/mixledger/internal/storage/keyfile"
+	"github.com/bilvana/mixledger/internal/transport/egress"
+)
+
+func TestOperatorsAndTheOfficeSeeEveryMemberAlsoInAHalt(t *testing.T) {
+	inprocess.Run(t, 4, func(t *testing.T, n *inprocess.Network) {
+		dial := n.HTTPClient.Transport.(*http.Transport).DialContext
+		file, err := keyfile.Open(n.Network.GetRoleKeyPath("registrar"))
+		n.RequireNoError(err)
+		key, err := file.Decrypt("")
+		n.RequireNoError(err)
+		client, err := api.Connect(t.Context(), n.Genesis, key, []string{n.Validators[3].APIAddress, n.Validators[0].APIAddress}, dial)
+		n.RequireNoError(err)
+		defer client.Close()
+		office := networkpage.NewHandler(client, nil)
+		readOffice := func(url string) string {
+			response := httptest.NewRecorder()
+			office.ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), http.MethodGet, url, nil))
+			return response.Body.String()
+		}
+		requireEverywhere := func(path string, expected ...string) {
+			t.Helper()
+			requireResponse(t, n, 0, path, expected...)
+			for _, text := range expected {
+				if actual := readOffice("http://localhost" + path); !strings.Contains(actual, text) {
+					t.Fatalf("the office's %s lacks %q:\n%s", path, text, actual)
+				}
+			}
+		}
+		time.Sleep(75 * time.Second)
+		requireEverywhere("/network", "4 of 4 members have a current one; stake 4 of 4", "in-process on 4", "1 more validator may fail")
+		if actual := readOffice("http://rebound.example.org/network"); !strings.Contains(actual, "--host") {
+			t.Fatalf("the office answers under an unknown host name:\n%s", actual)
+		}
+		sentBytes := n.GetStatus(0).EgressBytes[egress.ClassSync]
+		time.Sleep(time.Minute)
+		const maxBytesPerPeer = 200
+		sentBytes = n.GetStatus(0).EgressBytes[egress.ClassSync] - sentBytes
+		if sentBytes > 3*maxBytesPerPeer {
+			t.Errorf("a validator sent 3 peers %d B in a minute, expected at most %d B each", sentBytes, maxBytesPerPeer)
+		}
+
+		n.StopValidators(2, 3)
+		n.WaitForStatus(0, "a long halt", func(status node.Status) bool { return status.BlockAge > 4*time.Minute })
+		requireEverywhere("/network", "2 of 4 members have a current one; stake 0 of 4", "no quorum", "unreachable<td class=\"warning\">outdated", "<td>under 200")
+		requireEverywhere("/network/metrics", "mixledger_network_halted 1", "mixledger_network_tolerated_failures -1",
+			`mixledger_network_member_ready{member="validator-001"} 0`, `mixledger_network_member_reporting{member="validator-002"} 0`)
+	})
+}
