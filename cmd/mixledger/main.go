@@ -27,7 +27,8 @@ type commands struct {
 	Status    statusCommand    `cmd:"" help:"Show a running validator's health."`
 	Login     loginCommand     `cmd:"" help:"Print a link to the network's page that can approve proposals, valid until the validator restarts."`
 	Roster    rosterCommands   `cmd:"" help:"List or change the validators and the protocol parameters."`
-	Restart   restartCommands  `cmd:"" help:"Upgrade the network, or resume it after a third of the stake lost its disks."`
+	Upgrade   upgradeCommands  `cmd:"" help:"Propose a release, or stage its binary for the switch."`
+	Restart   restartCommands  `cmd:"" help:"Resume the network after lost disks, or upgrade it from version 0.4.0 or earlier."`
 	Wallet    walletCommand    `cmd:"" help:"Create, run and use a wallet."`
 	Payout    payoutCommand    `cmd:"" help:"Check, approve, run and report a payout from a spreadsheet."`
 	Registrar registrarCommand `cmd:"" help:"Enrol accounts and issue device tokens."`

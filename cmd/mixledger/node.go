@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -16,8 +17,10 @@ import (
 	"github.com/bilvana/mixledger/internal/base/heapreserve"
 	"github.com/bilvana/mixledger/internal/base/logqueue"
 	"github.com/bilvana/mixledger/internal/base/secretmemory"
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/node"
 	"github.com/bilvana/mixledger/internal/node/operator"
+	"github.com/bilvana/mixledger/internal/node/release"
 )
 
 // minValidatorThreads keeps block checks from holding every Go thread, which would delay mix departures
@@ -36,13 +39,30 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 	return c.runValidator(ctx, func(*node.Environment) error { return nil })
 }
 
-// runValidator runs the validator in the environment that adjust leaves. No reader of its log, and no closed
-// terminal, can stop or block it.
-func (c *nodeCommand) runValidator(ctx context.Context, adjust func(*node.Environment) error) (err error) {
+// runValidator runs the validator in the environment that adjust leaves, or becomes the later release that does.
+func (c *nodeCommand) runValidator(ctx context.Context, adjust func(*node.Environment) error) error {
+	for {
+		if successor, err := (release.Store{NodeDirectory: c.Directory}).FindSuccessor(chain.CurrentFormat); err != nil {
+			return err
+		} else if successor != "" {
+			// From here on SIGTERM ends the process at once. The successor would not learn of one that was caught.
+			if signal.Reset(os.Interrupt, syscall.SIGTERM); ctx.Err() != nil {
+				return nil
+			}
+			return release.Exec(successor)
+		}
+		if err := c.runOwnRelease(ctx, adjust); !errors.Is(err, node.ErrUpgraded) {
+			return err
+		}
+	}
+}
+
+// runOwnRelease cannot be stopped or blocked by a reader of its log, or by a closed terminal.
+func (c *nodeCommand) runOwnRelease(ctx context.Context, adjust func(*node.Environment) error) (err error) {
 	signal.Ignore(syscall.SIGPIPE, syscall.SIGHUP)
 	logWriter := logqueue.NewWriter(os.Stderr)
 	defer func() {
-		if !logWriter.Drain(logDrainTimeout) && err != nil {
+		if !logWriter.Drain(logDrainTimeout) && err != nil && !errors.Is(err, node.ErrUpgraded) {
 			os.Exit(1) // Printing err would block too.
 		}
 	}()

@@ -60,12 +60,13 @@ func (n *Node) serveAdmin(ctx context.Context) error {
 	})
 	n.addProposalRoutes(routes)
 	n.addRestartRoutes(routes)
+	routes.HandleFunc(stagePattern, n.handleStage)
 	overview.AddRoutes(routes, n.getNetworkView, true)
 	if fallback := n.environment.AdminFallback; fallback != nil {
 		routes.Handle(adminFallbackPattern, fallback)
 	}
 	server := &http.Server{
-		Handler:           http.MaxBytesHandler(guardAdmin(routes, token, n.config.AdminHosts), maxAdminBodySize),
+		Handler:           guardAdmin(routes, token, n.config.AdminHosts),
 		ConnState:         connlimit.NewHook(maxAdminConnections),
 		ReadHeaderTimeout: adminTimeout, IdleTimeout: adminIdleTimeout, MaxHeaderBytes: maxAdminHeaderSize,
 	}

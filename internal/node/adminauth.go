@@ -11,6 +11,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/base/hostcheck"
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/node/release"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
@@ -33,7 +34,9 @@ func ReadAdminToken(directory string) (string, error) {
 }
 
 // DerivePageToken returns a token that can only approve proposals. token itself can also run a staged binary.
-func DerivePageToken(token string) string { return chain.ComputeHash("page token", []byte(token)).String()[:32] }
+func DerivePageToken(token string) string {
+	return chain.ComputeHash("page token", []byte(token)).String()[:32]
+}
 
 func hasToken(request *http.Request, token string) bool {
 	return subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+token)) == 1
@@ -49,7 +52,7 @@ func createAdminToken(directory string) (string, error) {
 }
 
 // guardAdmin requires token for each route whose method can change something, and an allowed host for each that
-// discloses more than the validator's health.
+// discloses more than the validator's health. It also bounds the request's body.
 func guardAdmin(routes *http.ServeMux, token string, hosts []string) http.HandlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) {
 		_, pattern := routes.Handler(request)
@@ -69,6 +72,10 @@ func guardAdmin(routes *http.ServeMux, token string, hosts []string) http.Handle
 			return
 		}
 		response.Header().Set("X-Content-Type-Options", "nosniff")
-		routes.ServeHTTP(response, request)
+		maxBodySize := int64(maxAdminBodySize)
+		if pattern == stagePattern {
+			maxBodySize = release.MaxBinarySize
+		}
+		http.MaxBytesHandler(routes, maxBodySize).ServeHTTP(response, request)
 	}
 }

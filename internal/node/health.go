@@ -153,6 +153,8 @@ func (s *Status) findProblem() string {
 		return fmt.Sprintf("removed: not a member of roster epoch %d", s.LatestRosterEpoch)
 	case s.Replica.Forked:
 		return "halted: the chain has forked; keep every data directory, and see \"After a fork\" in the operator guide"
+	case s.Upgrade != nil && s.Upgrade.Format > chain.CurrentFormat:
+		return s.describeUpgrade()
 	case s.LatestRosterEpoch > s.RosterEpoch && s.InLatestRoster:
 		return fmt.Sprintf("catching up with roster epoch %d", s.LatestRosterEpoch)
 	case s.Name == "":
@@ -169,6 +171,8 @@ func (s *Status) findProblem() string {
 		return "cut off: no other validator answers in time"
 	case !s.Replica.CaughtUp:
 		return "catching up"
+	case s.Upgrade != nil && s.Upgrade.Format == chain.CurrentFormat:
+		return fmt.Sprintf("upgrading to version %s: waiting for the restart block; if this lasts, see `mixledger restart show`", s.Upgrade.Version)
 	case s.Format < chain.CurrentFormat:
 		return fmt.Sprintf("waiting for the upgrade from format %d; see `mixledger restart`", s.Format)
 	case s.Replica.DiskIsCopy:

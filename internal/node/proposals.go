@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -123,7 +124,7 @@ func (n *Node) checkApproval(roster *chain.Roster, proposal *chain.Proposal) err
 	if err := chain.VerifyPossessions(&n.scheme, proposal.Add); err != nil {
 		return err
 	}
-	return n.checkRetiredKeys(roster, proposal)
+	return cmp.Or(n.checkRetiredKeys(roster, proposal), n.checkUpgradeStaged(proposal.Upgrade))
 }
 
 // Withdraw returns once proposal number is open without this validator's approval.

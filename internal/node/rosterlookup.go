@@ -31,6 +31,7 @@ func (n *Node) createFinder() *rosterlookup.Finder {
 // onLinks publishes the replica's links to the other goroutines.
 func (n *Node) onLinks(links *blocksync.Links) {
 	n.links.Store(links)
+	n.upgrader.changed.notify()
 	select {
 	case n.rosterChanged <- struct{}{}:
 	default:

@@ -25,6 +25,9 @@ type Status struct {
 	// ProgramFormat is the chain.CurrentFormat of the running program.
 	ProgramFormat chain.Format `json:"program_format"`
 	Origin        Origin       `json:"origin"`
+	// Upgrade is scheduled, and its restart is not known to be complete.
+	Upgrade         *chain.Upgrade `json:"upgrade,omitempty"`
+	IsUpgradeStaged bool           `json:"upgrade_staged,omitempty"`
 	// Serving reports that the validator is a member, has caught up and knows network time. It then mixes and
 	// answers, also while the chain is halted.
 	Serving bool `json:"serving"`
@@ -152,6 +155,7 @@ func (n *Node) GetStatus() Status {
 	_, status.InLatestRoster = latest.FindVoteKey(n.signer.PublicKey())
 	status.LatestRosterEpoch, status.Removed = latest.Epoch, status.Name != "" && latest.Epoch > roster.Epoch && !status.InLatestRoster
 	status.isRetired = n.isRetired(latest, n.signer.PublicKey())
+	status.Upgrade, status.IsUpgradeStaged = latest.Upgrade, latest.Upgrade != nil && n.upgrader.store.IsStaged(latest.Upgrade)
 	status.KeyErased = n.signer.privateKey.Load() == nil
 	status.Members, status.Condition = n.listMembers(state.Directory, state.Self, replicaStatus)
 	status.LacksLinkReports = now.Sub(n.startedAt) < (linkReportSlots+1)*roster.Parameters.BlockInterval ||

@@ -13,6 +13,7 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/node/overview"
+	"github.com/bilvana/mixledger/internal/node/rostertext"
 	"github.com/bilvana/mixledger/internal/transport/egress"
 )
 
@@ -98,7 +99,24 @@ func (n *Node) buildNetworkReport(roster *chain.Roster) overview.Report {
 			report.Members[member.ID] = overview.Observation{State: string(member.State), Summary: n.summaries.GetSummary(roster, member.ID)}
 		}
 	}
+	for _, proposal := range n.ListProposals() {
+		if proposal.IsOpen() {
+			report.Proposals = append(report.Proposals, convertProposal(proposal))
+		}
+	}
 	return report
+}
+
+func convertProposal(proposal ProposalStatus) overview.Proposal {
+	progress := fmt.Sprintf("Approved by stake %d of %d. It needs %d within %s.",
+		proposal.ApprovedStake, proposal.TotalStake, proposal.RequiredStake, rostertext.FormatPeriod(proposal.ExpiresIn))
+	if proposal.Problem != "" {
+		progress += " It waits: " + proposal.Problem
+	}
+	return overview.Proposal{
+		Number: proposal.Number, Title: proposal.Summary, Author: cmp.Or(proposal.Author, "the network"), Effect: proposal.Effect,
+		Progress: progress, Missing: formatNames(proposal.Missing), ApprovedStake: proposal.ApprovedStake, IsApproved: proposal.IsApprovedBySelf,
+	}
 }
 
 // ReadNetworkReport implements api.NetworkReporter.

@@ -250,11 +250,13 @@ func isUpgraded(status node.Status) bool { return status.Ready && status.Format 
 func isReady(status node.Status) bool { return status.Ready && status.Height > 0 }
 
 // startNetwork follows the operator guide for four validators of equal stake.
-func (s *site) startNetwork(parameters string) {
-	firstPort, err := devnet.FindFreePorts(s.t.Context(), len(validatorNames))
+func (s *site) startNetwork(parameters string) { s.startNamedNetwork(parameters, validatorNames) }
+
+func (s *site) startNamedNetwork(parameters string, names []string) {
+	firstPort, err := devnet.FindFreePorts(s.t.Context(), len(names))
 	s.requireNoError(err)
 	var descriptors, apiAddresses []string
-	for index, name := range validatorNames {
+	for index, name := range names {
 		address := fmt.Sprintf("%s:%d", devnet.LoopbackHost, firstPort+2*index)
 		s.runCommand("init %s --name %[1]s --address %s --stake 10", name, address)
 		apiAddress, adminAddress := address, fmt.Sprintf("%s:%d", devnet.LoopbackHost, firstPort+2*index+1)
@@ -270,11 +272,11 @@ func (s *site) startNetwork(parameters string) {
 	s.runCommand("genesis assemble %s --out network --name test --start %s --currency XTS --parameters parameters.json "+
 		"--approver %s,%s --registrar %s --auditor %s --token-authority %s", strings.Join(descriptors, " "), time.Now().UTC().Format(time.RFC3339),
 		createKey("first"), createKey("second"), createKey("registrar"), createKey("auditor"), createKey("token"))
-	for _, name := range validatorNames {
+	for _, name := range names {
 		s.runCommand("genesis install network %s", name)
 	}
-	s.startProcesses("node %s", validatorNames...)
-	s.waitForStatus("the first block", isReady, validatorNames...)
+	s.startProcesses("node %s", names...)
+	s.waitForStatus("the first block", isReady, names...)
 }
 
 // executeProposal adds the second approval to a proposal and submits it.

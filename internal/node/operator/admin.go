@@ -88,6 +88,9 @@ func (a Admin) GetStatus(ctx context.Context) (status node.Status, err error) {
 	err = a.call(ctx, http.MethodGet, "/status", nil, &status)
 	if err != nil {
 		return node.Status{}, err
+	} else if status.ProgramFormat != chain.CurrentFormat && status.ProgramFormat >= chain.Format5 {
+		return node.Status{}, fmt.Errorf("the validator runs version %s, of format %d; use that release's binary for commands",
+			status.Version, status.ProgramFormat)
 	} else if status.ProgramFormat != chain.CurrentFormat {
 		return node.Status{}, errors.New("the validator runs another release; restart it with this binary first")
 	}

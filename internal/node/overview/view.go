@@ -50,6 +50,8 @@ type Observation struct {
 type Proposal struct {
 	Number        uint32 `json:"number"`
 	Title         string `json:"title"`
+	Author        string `json:"author"`
+	Missing       string `json:"missing"` // names members that have not approved
 	Effect        string `json:"effect"`
 	Progress      string `json:"progress"`
 	ApprovedStake uint64 `json:"approved_stake"`

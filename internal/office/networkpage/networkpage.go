@@ -19,7 +19,7 @@ import (
 const (
 	// fetchTimeout is below the timeout of the page's requests.
 	fetchTimeout    = 15 * time.Second
-	maxReportSize   = 4 << 20
+	maxReportSize   = 32 << 20
 	maxElementCount = 16 * chain.MaxValidators
 )
 

@@ -1,0 +1,146 @@
+//go:build e2e && linux
+
+package upgrade_test
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/node"
+)
+
+var (
+	stagedValidatorCount = flag.Int("staged-validators", 10, "validators in the staged upgrade, a multiple of 10")
+	usesDefaultSlots     = flag.Bool("default-slots", false, "run the staged upgrade with slots of 10 s, and limit each payment to a minute")
+
+	getNextExecutable = sync.OnceValues(func() (string, error) {
+		return buildExecutable("next", `export GOFLAGS="$GOFLAGS -tags=nextformat -ldflags=-X=main.version=9.0.0"`)
+	})
+)
+
+func isInNextFormat(status node.Status) bool {
+	return status.Ready && status.Format == chain.CurrentFormat+1
+}
+
+// startTimedLoad has each wallet pay the next one, each time after its previous confirmation. stop returns the longest wait.
+func (p *payments) startTimedLoad(wallets ...string) (stop func() time.Duration) {
+	var group sync.WaitGroup
+	done, longestWaits := make(chan struct{}), make([]time.Duration, len(wallets))
+	for index, payer := range wallets {
+		recipient, walletSite := wallets[(index+1)%len(wallets)], *p.site
+		group.Go(func() {
+			for number := 0; !p.t.Failed(); number++ {
+				id, start := fmt.Sprint("timed-", number), time.Now()
+				if _, err := walletSite.tryCommand("wallet pay %s 0.07 --id %s --wallet %s --wait %v", p.accounts[recipient], id, payer, stepTimeout); err != nil {
+					p.t.Error(err)
+				}
+				p.recordPayment(payer, recipient, id, 7)
+				longestWaits[index] = max(longestWaits[index], time.Since(start))
+				select {
+				case <-done:
+					return
+				default:
+				}
+			}
+		})
+	}
+	stop = sync.OnceValue(func() time.Duration { close(done); group.Wait(); return slices.Max(longestWaits) })
+	p.t.Cleanup(func() { stop() })
+	return stop
+}
+
+// Every validator is always started with the installed, old program, as its service does.
+func TestEndToEndStagedUpgrade(t *testing.T) {
+	t.Parallel()
+	s, parameters := newSite(t, getCurrentExecutable), previousRelease.parameters
+	next, err := getNextExecutable()
+	s.requireNoError(err)
+	if *usesDefaultSlots {
+		parameters = "{}"
+	}
+	var names []string
+	for index := range *stagedValidatorCount {
+		names = append(names, fmt.Sprint("v", index))
+	}
+	// The operators of a tenth do nothing. One more validator is down at the switch, and two crash during it.
+	unstaged, staging := names[:len(names)/10], names[len(names)/10:]
+	down, crashesBefore, crashesAfter, survivors := staging[0], staging[1], staging[2], staging[3:]
+	s.startNamedNetwork(parameters, names)
+
+	wallets := []string{"ada", "ben", "cem"}
+	p := &payments{site: s, accounts: s.enrolWallets(wallets...), ids: make(map[string][]string), balances: make(map[string]uint64)}
+	for _, wallet := range wallets {
+		p.balances[wallet] = 1000_00
+	}
+	upgraded := *s // It runs the next release's commands.
+	upgraded.executable, p.site = next, &upgraded
+	s.killProcesses(wallets...)
+	upgraded.startWallets(wallets...)
+	upgraded.requireBalance("ada", 1000_00)
+	stopLoad := p.startTimedLoad(wallets...)
+
+	s.writeFile("other-platform", "not a program")
+	s.requireRefusal("the same format", "upgrade propose %s %s", down, s.executable)
+	s.requireText(s.runCommand("upgrade propose %s other-platform %s", down, next), "proposal 1 is open: upgrade to version 9.0.0")
+	s.requireRefusal("no binary of version 9.0.0 is staged", "roster approve %s 1", down)
+	s.requireRefusal("no open proposal names", "upgrade stage %s %s", down, s.executable)
+	s.requireRefusal("does not run on this", "upgrade stage %s other-platform", down)
+	s.runCommand("upgrade stage %s %s", down, next)
+	s.killProcesses(down)
+	var group sync.WaitGroup
+	for _, name := range staging[1:] {
+		group.Go(func() {
+			if _, err := s.tryCommand("upgrade stage %s %s", name, next); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	group.Wait()
+	isScheduled := func(status node.Status) bool { return status.Upgrade != nil && status.RosterEpoch == 1 }
+	lastHeight := s.waitForStatus("the last block of the format", isScheduled, unstaged[0]).Height
+	s.killProcesses(crashesBefore)
+	s.waitUntil("the activation", func() error {
+		if paths, _ := filepath.Glob(s.getPath(crashesAfter + "/releases/format-*")); len(paths) == 0 {
+			return errors.New("no binary is active")
+		}
+		return nil
+	})
+	s.killProcesses(crashesAfter)
+	s.startProcesses("node %s", crashesBefore, crashesAfter)
+	upgraded.waitForStatus("the next format", isInNextFormat, staging[1:]...)
+	upgraded.requireText(upgraded.runCommand("restart show %s", survivors[0]), fmt.Sprintf("latest completed restart: block %d\n", lastHeight+1))
+	for _, name := range survivors {
+		if path, err := os.Readlink(fmt.Sprintf("/proc/%d/exe", s.processes[name].GetID())); err != nil || filepath.Base(filepath.Dir(path)) != "releases" {
+			t.Fatalf("the first process of %s runs %q; error %v", name, path, err)
+		}
+	}
+	longestWait := stopLoad()
+	t.Logf("longest payment: %v", longestWait)
+	if *usesDefaultSlots && longestWait >= time.Minute {
+		t.Errorf("a payment took %v, expected under a minute", longestWait)
+	}
+	for _, wallet := range wallets {
+		upgraded.requireBalance(wallet, p.balances[wallet])
+	}
+
+	s.requireRefusal("runs version 9.0.0", "status %s", survivors[0])
+	s.startProcesses("node %s", down)
+	for _, name := range unstaged {
+		s.requireText(s.runCommand("status %s", name), "upgrade required: the network has switched to version 9.0.0")
+		s.requireText(s.runCommand("upgrade stage %s %s", name, next), "has already switched")
+	}
+	upgraded.waitForStatus("the late members", isInNextFormat, names...)
+	s.killProcesses(survivors[0])
+	s.startProcesses("node %s", survivors[0])
+	upgraded.waitForStatus("a reboot", isInNextFormat, survivors[0])
+	upgraded.runCommand("export chain whole.chain --key auditor.key")
+	upgraded.runCommand("verify whole.chain")
+}
