@@ -65,16 +65,14 @@ func (s *Stream) SelectRepairShards(to chain.ValidatorID, request *protocol.Shar
 	if !source.isRestored() {
 		return nil
 	}
-	if source.shards == nil {
-		source.shards, _ = source.shape.getCode(request.Stripe.Index).Encode(source.data)
-	}
+	encoded := source.getShards(request.Stripe.Index)
 	neededCount := source.shape.RequiredCount - request.Held.Count()
 	omitted := request.Held.Union(source.served[to])
 	var served chain.Bitmap
-	for index := 0; index < len(source.shards) && len(shards) < neededCount; index++ {
+	for index := 0; index < len(encoded) && len(shards) < neededCount; index++ {
 		if !omitted.Has(chain.ValidatorID(index)) {
 			served.Set(chain.ValidatorID(index))
-			shards = append(shards, s.buildShard(request.Stripe, index, source.shards[index]))
+			shards = append(shards, s.buildShard(request.Stripe, index, encoded[index]))
 		}
 	}
 	if source.shape.HasProofs {

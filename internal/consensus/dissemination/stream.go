@@ -51,6 +51,14 @@ type stripe struct {
 // isRestored reports whether data is known. s may be nil.
 func (s *stripe) isRestored() bool { return s != nil && s.decoder == nil }
 
+// getShards returns the encoding of the restored stripe at index.
+func (s *stripe) getShards(index int) [][]byte {
+	if s.shards == nil {
+		s.shards, _ = s.shape.getCode(index).Encode(s.data)
+	}
+	return s.shards
+}
+
 type lane struct {
 	// part names the first stripe that was restored at each index. It is complete when missingCount is 0.
 	part         protocol.Part
@@ -69,6 +77,9 @@ type Stream struct {
 	// usedBytes is the memory that each sender has caused, and senderLimit its bound.
 	usedBytes   map[chain.ValidatorID]int
 	senderLimit int
+	substitutes substitutes
+	// dealtParts holds the lanes that this validator has dealt, until DealToSubstitutes.
+	dealtParts []protocol.Part
 }
 
 // NewStream returns an empty stream.
@@ -99,6 +110,7 @@ func (s *Stream) DealLane(index int, data []byte, send func(relay chain.Validato
 		}
 	}
 	s.lanes[index].part, s.lanes[index].missingCount = part, 0
+	s.dealtParts = append(s.dealtParts, part)
 	return part
 }
 
@@ -143,8 +155,7 @@ func (s *Stream) HandleShard(from chain.ValidatorID, shard *protocol.Shard) (rec
 	if !isValid || shard.ShardIndex >= shape.ShardCount || len(shard.Data) != shape.getCode(id.Index).GetShardSize() {
 		return receipt, ErrInvalidShard
 	}
-	relay := s.layout.getRelay(shape, id.Index, shard.ShardIndex)
-	if relay == s.config.Self && from == s.layout.getDealer(id.Lane) {
+	if (from == s.layout.getDealer(id.Lane) || s.replacesDealer(from, id.Lane)) && s.isRelayOf(s.config.Self, shape, shard) {
 		receipt.MustRelay = s.lanes[id.Lane].admitDealtShard(shard)
 	}
 	known := s.stripes[id]
@@ -157,7 +168,7 @@ func (s *Stream) HandleShard(from chain.ValidatorID, shard *protocol.Shard) (rec
 		repair := known.repairs[from]
 		receipt.IsNew, err = s.addShard(known, repair, shard)
 		known.needsWholeCopy = known.needsWholeCopy || repair.IsCorrupt()
-	case from != relay && !receipt.MustRelay:
+	case !receipt.MustRelay && !s.isRelayOf(from, shape, shard):
 		return receipt, ErrInvalidShard
 	default:
 		s.usedBytes[from] += len(shard.Data)

@@ -190,6 +190,8 @@ type Heartbeat struct {
 	HandoffDelay time.Duration
 	// TakenOver holds the ranges that the proposer builds because their builders have failed.
 	TakenOver RangeSet
+	// FailedRelays holds the relays whose shards go to substitutes. Only the first set that is not empty counts.
+	FailedRelays chain.Bitmap
 	// Plan is nil except in one heartbeat of the round.
 	Plan *Plan
 }
@@ -200,7 +202,7 @@ func (*Heartbeat) GetKind() Kind { return KindHeartbeat }
 func (h *Heartbeat) appendTo(buffer []byte) []byte {
 	buffer = appendDelay(wire.AppendBool(h.appendPosition(buffer), h.Decline), h.HandoffDelay)
 	buffer = binary.BigEndian.AppendUint16(buffer, uint16(h.TakenOver))
-	buffer = wire.AppendBool(buffer, h.Plan != nil)
+	buffer = wire.AppendBool(h.FailedRelays.Append(buffer), h.Plan != nil)
 	if h.Plan != nil {
 		buffer = h.Plan.appendTo(buffer)
 	}
@@ -208,7 +210,7 @@ func (h *Heartbeat) appendTo(buffer []byte) []byte {
 }
 
 func (h *Heartbeat) readFrom(reader *wire.Reader) {
-	*h = Heartbeat{readPosition(reader), reader.Bool(), readDelay(reader), RangeSet(reader.Uint16()), nil}
+	*h = Heartbeat{readPosition(reader), reader.Bool(), readDelay(reader), RangeSet(reader.Uint16()), chain.ReadBitmap(reader), nil}
 	if reader.Bool() {
 		h.Plan = readPlan(reader)
 	}

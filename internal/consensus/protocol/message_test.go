@@ -23,7 +23,7 @@ func listExamples() []Message {
 	plan := &Plan{[]Range{{1, 10}, {2, 20}}, 1000, chain.Bitmap{1}, chain.Bitmap{6}, chain.Bitmap{2}, 5e6, chain.Bitmap{8}, true, true}
 	return []Message{
 		&Lane{position, Part{Lane: 3, Size: 900, Hashes: []erasure.Hash{{1}}}},
-		vote, certificate, &request, &Heartbeat{position, true, MaxHandoffDelay, 6, plan}, &Capacity{position, 2e7, true, true, time.Second}, &Probe{9, 2, chain.Vote{Height: 300, Round: 1}, ResumedChain{}},
+		vote, certificate, &request, &Heartbeat{position, true, MaxHandoffDelay, 6, chain.Bitmap{5}, plan}, &Capacity{position, 2e7, true, true, time.Second}, &Probe{9, 2, chain.Vote{Height: 300, Round: 1}, ResumedChain{}},
 		&Proposal{position, certificate, 4, []Part{{0, 3, nil, data}, {1, 5000, []erasure.Hash{{1}}, nil}}},
 		&Shard{position, stripe, 255, data},
 		&ShardRequest{position, stripe, chain.Bitmap{3}},

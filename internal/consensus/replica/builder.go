@@ -126,9 +126,15 @@ func (b *builder) dealLane(lane int, data []byte) protocol.Part {
 	if b.self == b.proposerID && len(data) <= protocol.MaxInlineSize {
 		return protocol.Part{Lane: lane, Size: len(data), Data: data}
 	}
-	b.dealtAt = gridtimer.Latest(b.dealtAt, b.clock.now)
-	return b.shards.DealLane(lane, data, func(relay chain.ValidatorID, shard *protocol.Shard) {
-		b.dealtAt = b.dealtAt.Add(time.Duration(8*len(shard.Data)) * time.Second / time.Duration(b.config.UplinkBitsPerSecond))
-		b.outbox.send(relay, PriorityBulk, shard)
-	})
+	part := b.shards.DealLane(lane, data, b.sendShard)
+	b.dealToSubstitutes()
+	return part
+}
+
+func (b *builder) dealToSubstitutes() { b.shards.DealToSubstitutes(b.sendShard) }
+
+func (b *builder) sendShard(relay chain.ValidatorID, shard *protocol.Shard) {
+	uploadTime := time.Duration(8*len(shard.Data)) * time.Second / time.Duration(b.config.UplinkBitsPerSecond)
+	b.dealtAt = gridtimer.Latest(b.dealtAt, b.clock.now).Add(uploadTime)
+	b.outbox.send(relay, PriorityBulk, shard)
 }

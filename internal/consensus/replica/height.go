@@ -286,7 +286,10 @@ func (h *heightState) advanceProposer() {
 }
 
 func (h *heightState) buildRanges() {
-	if h.isBlockAwaited() && h.round.plan != nil && h.round.proposal == nil {
+	if !h.isBlockAwaited() || h.round.plan == nil {
+		return
+	}
+	if h.round.builder.dealToSubstitutes(); h.round.proposal == nil {
 		h.round.builder.advance()
 	}
 }

@@ -33,6 +33,8 @@ type planner struct {
 	exitDelays     []time.Duration
 	isSlow         bool // a quorum has a much faster uplink
 	requiresProofs bool // some member has asked for Merkle paths
+	// substitutedAt is when the failed relays were named, or zero.
+	substitutedAt time.Time
 }
 
 func newPlanner(r *roundState) *planner {
@@ -189,7 +191,9 @@ func (p *planner) advance() (proposal *protocol.Proposal, takenOver protocol.Ran
 		}
 	}
 	if missing != 0 && p.hasLaneTimedOut(first) {
-		p.countSlowPath("range taken over")
+		if missing &^= p.substituteRelays(missing); missing != 0 {
+			p.countSlowPath("range taken over")
+		}
 		takenOver |= missing
 		if p.shards.HasCorruptStripe() {
 			p.streams.recordCorruption()
@@ -205,6 +209,36 @@ func (p *planner) advance() (proposal *protocol.Proposal, takenOver protocol.Ran
 	}
 	proposal.Parts = append(proposal.Parts, p.builder.dealLane(p.getActionsLane(), p.actions.selectActions().Append(nil)))
 	return proposal, takenOver
+}
+
+// substituteRelays names the failed relays, once, if they explain some of the missing ranges, and returns those.
+func (p *planner) substituteRelays(missing protocol.RangeSet) protocol.RangeSet {
+	var parts []protocol.Part
+	for index := range p.plan.Ranges {
+		if part := p.builder.stream.declared[index]; part != nil && missing.Has(index) {
+			parts = append(parts, *part)
+		}
+	}
+	explained, failed := p.shards.FindFailedRelays(parts)
+	if !p.setFailedRelays(failed) {
+		return 0
+	}
+	return explained
+}
+
+// substituteSuspects names the suspected relays if they are many, and reports whether it has. Once the proposer has all
+// lanes, only that shows a failure which leaves the later waves without the block.
+func (p *planner) substituteSuspects() bool {
+	suspects := p.plan.Relays.Subtract(p.peers.removeSuspects(p.plan.Relays))
+	return p.shards.NeedsSubstitutes(suspects) && p.setFailedRelays(suspects)
+}
+
+func (p *planner) setFailedRelays(failed chain.Bitmap) (isAccepted bool) {
+	if isAccepted = p.shards.SetFailedRelays(failed); isAccepted {
+		p.countSlowPath("relays substituted")
+		p.substitutedAt = p.clock.now
+	}
+	return isAccepted
 }
 
 func (p *planner) admitPart(rangeIndex int, part protocol.Part) {
@@ -234,6 +268,6 @@ func (p *planner) hasLaneTimedOut(first *rangeJob) bool {
 	}
 	uploadTime := p.computeUploadTime(largestSize * len(p.plan.Ranges))
 	slowdown := p.clock.getSlowdown() / 4
-	earliest := first.deadline.Add(max(laneTimeout, uploadTime/3) + slowdown)
+	earliest := gridtimer.Latest(first.deadline, p.substitutedAt.Add(shardTimeout)).Add(max(laneTimeout, uploadTime/3) + slowdown)
 	return p.clock.isDue(gridtimer.Latest(earliest, gridtimer.Earliest(p.relay.lastShardAt.Add(shardTimeout+slowdown), earliest.Add(uploadTime))))
 }

@@ -40,6 +40,9 @@ type proposer struct {
 
 // advance sends what is due, and the proposal once it is ready.
 func (p *proposer) advance(state tendermint.State) {
+	if p.sentProposal != nil && p.plan != nil && p.planner.substituteSuspects() {
+		p.sendHeartbeat(PriorityProtected, nil)
+	}
 	if p.sentProposal != nil || p.declineRound(state.Step) || !p.guard.maySign() {
 		return
 	}
@@ -60,12 +63,13 @@ func (p *proposer) advance(state tendermint.State) {
 		}
 	}
 	if p.plan != nil {
+		failedRelays := p.shards.GetFailedRelays()
 		proposal, takenOver := p.planner.advance()
 		if proposal != nil {
 			p.sendProposal(proposal)
 			return
 		}
-		if takenOver != p.takenOver {
+		if takenOver != p.takenOver || failedRelays != p.shards.GetFailedRelays() {
 			p.takenOver = takenOver
 			p.sendHeartbeat(PriorityProtected, nil)
 		}
@@ -109,6 +113,8 @@ func (p *proposer) sendHeartbeat(priority Priority, plan *protocol.Plan) {
 	heartbeat := &protocol.Heartbeat{Position: p.position, HandoffDelay: p.handoffDelay, TakenOver: p.takenOver, Plan: plan}
 	if p.plan == nil {
 		heartbeat.HandoffDelay = p.planner.computeMedianDelay()
+	} else {
+		heartbeat.FailedRelays = p.shards.GetFailedRelays()
 	}
 	p.outbox.broadcastToExitsFirst(p.roster.Occupied(), priority, priority == PriorityProtected || p.lastHeartbeatAt.IsZero(), heartbeat)
 	p.recordHeartbeat(heartbeat)

@@ -53,6 +53,9 @@ func (r *roundInfo) recordHeartbeat(heartbeat *protocol.Heartbeat) {
 			Position: r.position, Self: r.self, Proposer: r.proposerID, Plan: r.plan, GetLaneLimit: r.getLaneLimit, Random: r.random,
 		})
 	}
+	if r.plan != nil {
+		r.shards.SetFailedRelays(heartbeat.FailedRelays)
+	}
 	r.emit(proposalProgressed | planChanged)
 }
 
