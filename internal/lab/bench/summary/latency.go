@@ -20,20 +20,38 @@ type Group struct {
 	Latency            Latency `json:"latency_ms"`
 	// LostSlots counts, by cause, the slots that these payments lost.
 	LostSlots map[string]int `json:"lost_slots,omitempty"`
+	// FurtherLostSlots counts those after each payment's first, which set the p99 around a failure.
+	FurtherLostSlots map[string]int `json:"further_lost_slots,omitempty"`
 }
 
-// formatLostSlots returns a line with the lost slots per 100 payments, largest cause first, or "" if there are none.
+// formatLostSlots returns a line for LostSlots and one for FurtherLostSlots, unless they are empty.
 func (g Group) formatLostSlots() string {
-	causes := slices.SortedFunc(maps.Keys(g.LostSlots), func(a, b string) int {
-		return cmp.Or(cmp.Compare(g.LostSlots[b], g.LostSlots[a]), cmp.Compare(a, b))
+	return g.formatCauses("lost slots", g.LostSlots) + g.formatCauses("after a payment's first", g.FurtherLostSlots)
+}
+
+// formatCauses returns a line with counts per 100 payments, largest first, or "" if there are none.
+func (g Group) formatCauses(title string, counts map[string]int) string {
+	causes := slices.SortedFunc(maps.Keys(counts), func(a, b string) int {
+		return cmp.Or(cmp.Compare(counts[b], counts[a]), cmp.Compare(a, b))
 	})
 	if len(causes) == 0 {
 		return ""
 	}
 	for index, cause := range causes {
-		causes[index] = fmt.Sprintf("%s %.3f%%", cause, 100*float64(g.LostSlots[cause])/float64(g.Offered))
+		causes[index] = fmt.Sprintf("%s %.3f%%", cause, 100*float64(counts[cause])/float64(g.Offered))
 	}
-	return "    lost slots: " + strings.Join(causes, ", ") + "\n"
+	return "    " + title + ": " + strings.Join(causes, ", ") + "\n"
+}
+
+// addCauses returns counts, which may be nil, with causes added.
+func addCauses(counts map[string]int, causes []string) map[string]int {
+	for _, cause := range causes {
+		if counts == nil {
+			counts = map[string]int{}
+		}
+		counts[cause]++
+	}
+	return counts
 }
 
 // Latency holds nearest-rank percentiles in milliseconds. A payment without an outcome counts as
@@ -66,11 +84,9 @@ func summarizeGroup(payments []record.Payment, include func(*record.Payment) boo
 			continue
 		}
 		group.Offered++
-		for _, cause := range payment.LostSlots {
-			if group.LostSlots == nil {
-				group.LostSlots = map[string]int{}
-			}
-			group.LostSlots[cause]++
+		if len(payment.LostSlots) > 0 {
+			group.LostSlots = addCauses(group.LostSlots, payment.LostSlots)
+			group.FurtherLostSlots = addCauses(group.FurtherLostSlots, payment.LostSlots[1:])
 		}
 		if payment.TransactionID != nil {
 			transactionIDs[*payment.TransactionID] = struct{}{}
