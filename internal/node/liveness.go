@@ -52,6 +52,7 @@ func (n *Node) createWatcher() *peerwatch.Watcher {
 			return peerwatch.SavedBlock{Height: header.Height, Slot: header.Slot, SavedAt: *n.committedAt.Load()}
 		},
 		OnChange: n.signalVerdictChange,
+		OnSweep:  func(verdict *peerwatch.Verdict) { n.mixer.ReportFailures(verdict.GetSuspects()) },
 		OnEvaluate: func(verdict *peerwatch.Verdict) {
 			n.lateness.rotate(time.Now(), n.transport.scheduler.GetStatistics().MixLateness)
 			n.mixer.ReportSuspects(verdict.GetSuspects())

@@ -131,7 +131,7 @@ func TestThirdOfTheStakeCertifiesSuspectsWhileTheChainIsHalted(t *testing.T) {
 		phone, suspects := network.connectPhone(entryID), chaintest.NewBitmap(otherExitID)
 		network.advanceTo(17 * time.Second)
 		forged := suspicion.Sign(network.GetValidator(network.Genesis.Members[7].Name).VoteKey, network.Genesis.ID(), network.Directory.Roster, 8, 1, suspects)
-		network.getMixer(entryID).HandleMessage(8, message.EncodeSuspicion(forged))
+		network.getMixer(entryID).HandleMessage(8, message.EncodeSuspicion(suspicion.Statement{Certificate: forged}))
 		network.getMixer(entryID).ReportSuspects(suspects)
 		network.getMixer(middleID).ReportSuspects(suspects)
 		network.getMixer(middleID).ReportSuspects(suspects)

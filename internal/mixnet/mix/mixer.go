@@ -95,14 +95,15 @@ type ChainState struct {
 // Mixer processes one validator's packets. Its exported methods are safe for concurrent use.
 type Mixer struct {
 	*core
-	entry     *entry
-	middle    *middle
-	exit      *exit
-	guard     *guard
-	batcher   *batcher
-	prober    *prober
-	loops     *loopMonitor
-	certifier *certifier
+	entry   *entry
+	middle  *middle
+	exit    *exit
+	guard   *guard
+	batcher *batcher
+	prober  *prober
+	loops   *loopMonitor
+	// certifiers is indexed by suspicion.Phase.
+	certifiers [suspicion.PhaseCount]*certifier
 }
 
 // New returns a Mixer. Call SetChainState, then Run.
@@ -112,7 +113,9 @@ func New(config Config) *Mixer {
 		random: route.NewSource(), slots: make(map[uint64]*slotState), usedSlots: config.UsedSlots,
 	}
 	m := &Mixer{core: shared}
-	m.certifier = &certifier{core: shared, handleOwnMessage: m.HandleMessage}
+	for phase := range suspicion.PhaseCount {
+		m.certifiers[phase] = &certifier{core: shared, phase: phase, handleOwnMessage: m.HandleMessage}
+	}
 	m.loops = &loopMonitor{core: shared, pending: make(map[*pendingLoop]struct{})}
 	m.prober = &prober{core: shared, loops: m.loops}
 	m.batcher = &batcher{core: shared, prober: m.prober}
@@ -175,10 +178,10 @@ func (m *Mixer) HandleMessage(from chain.ValidatorID, data []byte) {
 		return
 	}
 	switch content := content.(type) {
-	case suspicion.Certificate:
-		go m.certifier.collectStatement(from, content)
+	case suspicion.Statement:
+		go m.certifiers[content.Phase].collectStatement(from, content.Certificate)
 	case suspicion.Request:
-		go m.certifier.sendStatement(from, content)
+		go m.certifiers[content.Phase].sendStatement(from, content)
 	default:
 		m.enqueue(arrival{at: time.Now(), from: from, content: content})
 	}
@@ -259,6 +262,8 @@ func (m *Mixer) dispatchArrivals(now time.Time, arrivals []arrival) {
 			m.countDrop(m.entry.relayProbe(item.at, item.from, content))
 		case suspicion.Certificate:
 			m.entry.announceSuspicion(&content)
+		case sessionStart:
+			m.entry.greetPhone(item.phone, content)
 		}
 	}
 	m.unwrapPackets(now, packets)

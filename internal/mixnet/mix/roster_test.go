@@ -100,7 +100,7 @@ func TestRemovedValidatorSignsNoStatement(t *testing.T) {
 				request := suspicion.Request{Slot: 2, Suspects: chaintest.NewBitmap(exitID)}
 				mixer.HandleMessage(entryID, message.EncodeSuspicionRequest(request))
 				time.Sleep(time.Second)
-				statements := slices.DeleteFunc(listSent[suspicion.Certificate](network, middleID),
+				statements := slices.DeleteFunc(listSent[suspicion.Statement](network, middleID),
 					func(sent sentMessage) bool { return sent.to != entryID })
 				if len(statements) != expectedCount {
 					t.Errorf("the entry gets %d statements, expected %d", len(statements), expectedCount)

@@ -13,10 +13,11 @@ import (
 // for the answers to each request.
 const statementWaitPercent, requestTimeoutPercent = 1, 4
 
-// certifier is the state of suspicion certificates. Signatures and pairings run outside the Mixer's goroutine, so that
+// certifier is the state of one phase's suspicion certificates. Signatures and pairings run outside the Mixer's goroutine, so that
 // they delay neither the socket nor a departure.
 type certifier struct {
 	*core
+	phase suspicion.Phase
 	// handleOwnMessage is Mixer.HandleMessage.
 	handleOwnMessage func(self chain.ValidatorID, data []byte)
 
@@ -33,19 +34,26 @@ type ownStatements struct {
 	sentCounts chain.ValidatorTable[int] // by entry
 }
 
-func (c *certifier) getLatestState() *ChainState {
+func (c *core) getLatestState() *ChainState {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.latest.state
 }
 
-func (c *certifier) readCurrentSlot() uint64 {
+func (c *core) readCurrentSlot() uint64 {
 	return c.config.Genesis.GetSlot(c.config.Clock.ToNetwork(time.Now()))
 }
 
 // ReportSuspects sends the entries this slot's signed statement, if phones still route through one of suspects.
 // It signs on the calling goroutine. Call it once per slot.
-func (m *Mixer) ReportSuspects(suspects chain.Bitmap) { m.certifier.reportSuspects(suspects) }
+func (m *Mixer) ReportSuspects(suspects chain.Bitmap) {
+	m.certifiers[suspicion.PhaseRegular].reportSuspects(suspects)
+}
+
+// ReportFailures is ReportSuspects for failures that are found at any other time. Only a slot's first statement is sent.
+func (m *Mixer) ReportFailures(suspects chain.Bitmap) {
+	m.certifiers[suspicion.PhaseEarly].reportSuspects(suspects)
+}
 
 func (c *certifier) reportSuspects(suspects chain.Bitmap) {
 	state := c.getLatestState()
@@ -56,6 +64,10 @@ func (c *certifier) reportSuspects(suspects chain.Bitmap) {
 	}
 	request := suspicion.Request{Slot: c.readCurrentSlot(), Suspects: routed}
 	c.stateMutex.Lock()
+	if c.phase == suspicion.PhaseEarly && c.own.slot == request.Slot {
+		c.stateMutex.Unlock()
+		return
+	}
 	c.own = ownStatements{slot: request.Slot, suspects: routed, encoded: make(map[chain.Bitmap][]byte)}
 	c.stateMutex.Unlock()
 	// A degraded entry gets it too, since its phones should leave it.
@@ -89,7 +101,7 @@ func (c *certifier) signStatement(state *ChainState, entry chain.ValidatorID, re
 	if own.encoded[request.Suspects] == nil {
 		statement := suspicion.Sign(c.config.Signer, c.config.Genesis.ID(), state.Directory.Roster, state.Self,
 			own.slot, request.Suspects)
-		own.encoded[request.Suspects] = message.EncodeSuspicion(statement)
+		own.encoded[request.Suspects] = message.EncodeSuspicion(suspicion.Statement{Certificate: statement, Phase: c.phase})
 	}
 	return own.encoded[request.Suspects]
 }
@@ -125,6 +137,7 @@ func (c *certifier) scheduleSelection(collector *suspicion.Collector, delayPerce
 		if !ok || c.publishCertificate(collector) {
 			return
 		}
+		request.Phase = c.phase
 		self, data := c.getLatestState().Self, message.EncodeSuspicionRequest(request)
 		for id := range recipients.All() {
 			c.sendToPeerOrSelf(self, id, data)
@@ -133,10 +146,11 @@ func (c *certifier) scheduleSelection(collector *suspicion.Collector, delayPerce
 	})
 }
 
-// publishCertificate reports whether the collector has just completed its certificate.
+// publishCertificate reports whether the collector has just completed its certificate. An entry that gets the early
+// statements against itself has recovered from a stall, and keeps its phones.
 func (c *certifier) publishCertificate(collector *suspicion.Collector) bool {
 	certificate, isComplete := collector.TakeCertificate()
-	if isComplete {
+	if isComplete && (c.phase == suspicion.PhaseRegular || !certificate.Suspects.Has(c.getLatestState().Self)) {
 		c.enqueue(arrival{content: certificate})
 	}
 	return isComplete

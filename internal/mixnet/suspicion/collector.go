@@ -98,7 +98,7 @@ func (c *Collector) SelectSuspects() (request Request, recipients chain.Bitmap, 
 		}
 	}
 	c.requested = supporters.Subtract(c.signers)
-	return Request{c.slot, suspects}, c.requested, true
+	return Request{Slot: c.slot, Suspects: suspects}, c.requested, true
 }
 
 // findCommonSuspects adds suspects, the most suspected first, while the members that suspect all of them have enough

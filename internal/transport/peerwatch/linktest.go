@@ -79,6 +79,7 @@ func (w *Watcher) advanceLinkTest(now time.Time) time.Time {
 	}
 	if test.previous.number > 0 {
 		w.evaluatePings(now, now.Sub(dueAt) > ownStallThreshold)
+		w.considerSweep(now)
 	}
 	test.previous = test.latest
 	test.latest = w.planRound(now, &test.previous, peers)

@@ -106,7 +106,7 @@ func (h *history) recordBlock(isLate bool) {
 // getCondition returns the condition of a peer, from the last evaluation and the heartbeats since.
 func (w *Watcher) getCondition(now time.Time, id chain.ValidatorID) Condition {
 	switch state := &w.peers[id]; {
-	case state.isSilent:
+	case state.isSilent, !state.unheardSince.IsZero():
 		return Silent
 	case !state.ready && !state.heardAt.IsZero():
 		return NotReady

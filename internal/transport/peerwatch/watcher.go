@@ -3,6 +3,7 @@
 //	watcher.go     one heartbeat per slot to every peer: does it answer in time, and does it receive? ─┐
 //	progress.go    does it save blocks as early as most of the stake?                                 ─┤
 //	localcause.go  do this validator's own disk, CPU or downlink explain a late block?                ─┤
+//	sweep.go       after lost pings: which peers have just failed?                                    ─┤
 //	linktest.go    pings: does this validator's own link lose, delay or stall?                        ─┴─ verdict.go
 //
 // What a peer says of itself can exclude it, and never outweighs a failed measurement. The heartbeats also measure the
@@ -74,6 +75,8 @@ type Config struct {
 	OnChange func()
 	// OnEvaluate, if not nil, gets the Verdict once per slot, on a goroutine of its own.
 	OnEvaluate func(verdict *Verdict)
+	// OnSweep, if not nil, gets it likewise when a sweep has found silent peers.
+	OnSweep func(verdict *Verdict)
 }
 
 type stage uint8
@@ -122,6 +125,10 @@ type peer struct {
 	savedAt          time.Time
 	localCauses
 
+	isSwept bool
+	// unheardSince is the start of a sweep that has found the peer silent, or zero.
+	unheardSince time.Time
+
 	// These hold from an evaluation until a heartbeat disproves them.
 	isSilent, isDeaf, isDelayed bool
 	changeCount                 int // of its condition, since the last evaluation
@@ -140,6 +147,7 @@ type Watcher struct {
 	peers      []peer
 	conditions [chain.MaxValidators]Condition
 	link       linkTest
+	sweep      sweep
 	requests   requestQueue
 	// These are from the last heartbeat stage.
 	localCauses   localCauses
@@ -164,6 +172,7 @@ func (w *Watcher) Run() {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
 		deadline := gridtimer.Earliest(w.advanceLinkTest(now), w.advanceCycle(now))
+		deadline = gridtimer.Earliest(deadline, w.advanceSweep(now))
 		return gridtimer.Earliest(deadline, w.sendRequests(now))
 	})
 }
@@ -211,7 +220,7 @@ func (w *Watcher) HandleMessage(from chain.ValidatorID, message []byte) error {
 		sender.instance = instance
 		sender.clearFailures()
 	}
-	sender.heardAt, sender.sentAt, sender.isSilent = now, received.sentAt, false
+	sender.heardAt, sender.sentAt, sender.isSilent, sender.unheardSince = now, received.sentAt, false, time.Time{}
 	sender.ready, sender.isBlocked, sender.linkCondition = received.ready, received.isBlocked, received.linkCondition
 	sender.height, sender.savedAt = received.height, now.Add(-received.blockAge)
 	sender.localCauses = received.localCauses

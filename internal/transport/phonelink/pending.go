@@ -127,5 +127,8 @@ func (s *Server) confirmHandshake(now time.Time, handshake *pendingHandshake, fi
 	link.rtt, link.isIsolated = newProvisionalRTT(now.Sub(handshake.respondedAt)), s.isIsolated
 	session.active, session.path, session.tokenExpiry = link, handshake.id.from, handshake.tokenExpiry
 	session.authority, s.byIndex[link.index] = handshake.authority, session
+	if s.config.OnSession != nil {
+		s.config.OnSession(session, handshake.respondedAt)
+	}
 	return session
 }

@@ -65,6 +65,9 @@ type Config struct {
 	GetHeight func() uint64
 	// OnFrame receives each frame once and owns it. It runs inside HandleDatagram with no lock held.
 	OnFrame func(session *Session, frame []byte)
+	// OnSession, if not nil, follows the phone's first datagram after a handshake whose frame was built at builtAt.
+	// It must not block or call the Server.
+	OnSession func(session *Session, builtAt time.Time)
 
 	// MaxSessions bounds the devices with state. Zero selects DefaultMaxSessions.
 	MaxSessions int

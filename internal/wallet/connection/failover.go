@@ -347,10 +347,11 @@ func (c *Connection) evaluateCandidateSession(now time.Time, candidate *session)
 	case rank < 0 || state.mode != searchBackups && (state.mode != searchIsolated || candidate.IsIsolated()):
 	case state.standby == nil || rank <= c.rankSession(state.standby):
 		if state.standby == nil {
-			// Until decideAt the entry may recover. After it, a better response may be just behind.
-			state.standbyAt = state.decideAt
-			if now.After(state.decideAt) {
-				state.standbyAt = now.Add(max(candidate.RTT()/2, minResponseTimeout/2))
+			// Until decideAt the entry may recover, and a better response may be just behind. The backup needs a round trip
+			// to send a certificate that it has completed since the handshake.
+			grace := max(candidate.RTT()/2, minResponseTimeout/2)
+			if state.standbyAt = gridtimer.Latest(state.decideAt.Add(-candidate.RTT()), now.Add(grace)); !now.After(state.decideAt) {
+				state.standbyAt = gridtimer.Earliest(state.standbyAt, state.decideAt)
 			}
 		}
 		state.standby = candidate

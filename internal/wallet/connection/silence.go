@@ -1,6 +1,7 @@
 package connection
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/gridtimer"
@@ -16,6 +17,8 @@ import (
 const (
 	// overduePercent of a slot after the boundary is the earliest that the slot's frame counts as overdue.
 	overduePercent = 45
+	// The frame of a busy entry is overdue frameTolerancePercent of a slot after its usual time.
+	frameTolerancePercent = 4
 	// A proof within lateProofPercent of a slot after the boundary may belong to the slot before.
 	lateProofPercent = 15
 	// searchSpreadPercent of a slot is the time over which one entry's phones start their handshakes.
@@ -29,6 +32,13 @@ type silenceState struct {
 	pingedAt     time.Time
 	// overduePingAt is when the phone pinged because a slot's frame was overdue.
 	overduePingAt time.Time
+	// frameDelays holds the times from the boundary to the last slot frames. One late frame does not postpone the next ping.
+	frameDelays [2]time.Duration
+}
+
+// recordFrameDelay follows the frame of the last payload packet's slot.
+func (s *silenceState) recordFrameDelay(delay time.Duration) {
+	s.frameDelays = [...]time.Duration{delay, s.frameDelays[0]}
 }
 
 // getDecisionTime returns the last time at which the phone can move and send its next payload packet on time.
@@ -97,15 +107,19 @@ func (c *Connection) advanceOverduePing(now time.Time) time.Time {
 	boundary := packet.boundaryAt.Add(-interval)
 	// After a slot without a block the chain is probably halted, and the frame will come at the answer deadline.
 	isHalted := current.beaconAt.Sub(current.heightAt) > interval/2
-	// A busy entry's frames come late in every slot, and its pongs would wait behind them.
-	isBusy := current.leadSpread > 0
 	// On a fast network, the slot's frame follows the hand-off at once.
 	hasFrame := current.beaconAt.After(boundary.Add(c.getParameters().HandoffOffset))
-	if packet.hasOverduePing || isHalted || isBusy || hasFrame {
+	if isHalted || hasFrame {
 		return time.Time{}
+	}
+	if packet.hasOverduePing {
+		return c.repeatOverduePing(now)
 	}
 	handshakeAt := c.getHandshakeTime(now)
 	overdueAt := boundary.Add(interval*overduePercent/100 + current.RTT()/2)
+	if current.leadSpread > 0 { // A busy entry's frames take seconds, and each phone's has about the same turn in every slot.
+		overdueAt = gridtimer.Latest(overdueAt, boundary.Add(slices.Min(state.frameDelays[:])+interval*frameTolerancePercent/100))
+	}
 	if pingAt := gridtimer.Latest(handshakeAt.Add(-2*timeout), overdueAt); now.Before(pingAt) {
 		return pingAt
 	}
@@ -114,6 +128,19 @@ func (c *Connection) advanceOverduePing(now time.Time) time.Time {
 	if handshakeAt.Sub(now) < timeout*3/2 {
 		c.sendPing(now) // A retransmission would come too late to prevent the handshakes.
 	}
+	return c.repeatOverduePing(now)
+}
+
+// repeatOverduePing pings a busy entry once more after a timeout, since the link does not, and returns when that will be.
+func (c *Connection) repeatOverduePing(now time.Time) time.Time {
+	state := &c.entries
+	if state.current.leadSpread == 0 || state.current.unansweredSince.IsZero() || state.pingedAt.After(state.overduePingAt) {
+		return time.Time{}
+	}
+	if repeatAt := state.overduePingAt.Add(c.getResponseTimeout()); now.Before(repeatAt) {
+		return repeatAt
+	}
+	c.sendPing(now)
 	return time.Time{}
 }
 
