@@ -6,6 +6,7 @@
 //	                          └─ exit: hold until the slot's block is executed, then answer
 //	                             └─ relay.go, guard.go: meanwhile pass cover and queries on to their guard exits
 //	reply ──────── batcher: wait for the whole layer, then let the middle or the entry pass on a cohort's replies at once
+//	               └─ provisional.go: meanwhile pass on what has arrived, if some mixes are late
 //	               or, if it is not batched, pass it on after an exponential delay
 //
 // The Mixer dispatches to those roles, which share a core. Beside them, a prober and a loopMonitor send the validator's
@@ -252,6 +253,8 @@ func (m *Mixer) dispatchArrivals(now time.Time, arrivals []arrival) {
 			packets = append(packets, &arrivedPacket{at: item.at, from: item.from, Layer: layer})
 		case message.Replies:
 			m.handleReplies(item.at, item.from, content)
+		case message.ProvisionalReplies:
+			m.entry.handleProvisionalReplies(item.from, content)
 		case message.GuardRequests:
 			m.countDrop(m.guard.handleRequests(now, item.from, content))
 		case message.GuardAnswers:
@@ -286,6 +289,7 @@ func (m *Mixer) handleReplies(at time.Time, from chain.ValidatorID, replies mess
 			m.countDrop(dropUnknownCircuit)
 		case isBatched:
 			upstream.reply = item.Data
+			state.getBatch(upstream.label.Cohort).provisional.isOutdated = true
 		default:
 			state.circuits[key] = answered
 			m.returnReply(at, upstream, item.Data)

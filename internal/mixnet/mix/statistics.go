@@ -44,7 +44,9 @@ type Statistics struct {
 	DeliveredLate uint64 `json:"delivered_late"`
 	ReplyFrames   uint64 `json:"reply_frames"`  // slotted reply frames, dummies included
 	DummyReplies  uint64 `json:"dummy_replies"` // for a forwarded packet whose reply missed the batch
-	QueueDepth    int    `json:"queue_depth"`   // packets held at the start of the slot
+	// ProvisionalReleases counts the batches that were also released before their last bundles.
+	ProvisionalReleases uint64 `json:"provisional_releases"`
+	QueueDepth          int    `json:"queue_depth"` // packets held at the start of the slot
 	// QuietHourPhones is an entry's number of phones in the quietest hour of the last day.
 	QuietHourPhones int `json:"quiet_hour_phones,omitempty"`
 	// Droppers lose this mix's probes.
