@@ -32,18 +32,25 @@ func (n *testNetwork) delayBundlesFrom(late chain.ValidatorID, delay time.Durati
 	})
 }
 
+func (n *testNetwork) discardFrames() {
+	for _, phone := range n.phones {
+		phone.takeFrames()
+	}
+}
+
 func TestLateMixDelaysOnlyItsOwnReplies(t *testing.T) {
 	for name, late := range map[string]chain.ValidatorID{"exit": exitID, "middle": middleID} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				const lateness = 1400 * millisecond
+				const lateness = 1200 * millisecond
 				network := startNetwork(t, 12, chain.ScheduleSlotted, nil)
-				network.delayBundlesFrom(late, lateness)
 				network.advanceTo(2*slotLength - time.Second)
+				network.delayBundlesFrom(late, lateness)
 				punctual, delayed := network.connectPhone(entryID), network.connectPhone(entryID)
 				punctualKeys := punctual.sendEnvelope(message.UplinkPayload, network.buildEnvelope(2, punctualMiddleID, punctualExitID), requestBody)
 				delayedKeys := delayed.sendPayload(2, requestBody)
 				network.advanceTo(2*slotLength + commitOffset)
+				network.discardFrames()
 				network.commitBlock()
 				network.advanceTo(2*slotLength + 8*time.Second)
 
@@ -73,13 +80,14 @@ func TestLateMixDelaysOnlyItsOwnReplies(t *testing.T) {
 func TestProvisionalBundleDoesNotRevealWhichRepliesWereLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := startNetwork(t, 12, chain.ScheduleSlotted, nil)
-		network.delayBundlesFrom(exitID, time.Second)
 		network.advanceTo(2*slotLength - time.Second)
+		network.delayBundlesFrom(exitID, time.Second)
 		phones := []*testPhone{network.connectPhone(entryID), network.connectPhone(entryID)}
 		for index, exit := range []chain.ValidatorID{exitID, punctualExitID} {
 			phones[index].sendEnvelope(message.UplinkPayload, network.buildEnvelope(2, middleID, exit), requestBody)
 		}
 		network.advanceTo(2*slotLength + commitOffset)
+		network.discardFrames()
 		network.commitBlock()
 		network.advanceTo(2*slotLength + 8*time.Second)
 

@@ -50,7 +50,7 @@ func TestOverheadOfAThirdOfThePeersFitsASlowUplink(t *testing.T) {
 			runNetwork(t, 2+faultyCount, 0, func(t *testing.T, n *testNetwork) {
 				node := n.startSlowNode()
 				n.setFilter(func(from, to int, _ []byte) bool { return from < 2 && to < 2 })
-				request := []byte{1: 1, 39: 0}
+				request := []byte{1: 1, 41: 0}
 				frame := fragmentFrame{messageSize: len(request), fragmentSize: len(request), data: request}
 				var voteSentAt time.Time
 				var startBytes uint64

@@ -23,12 +23,16 @@ type heartbeat struct {
 	height   uint64
 	blockAge time.Duration
 	localCauses
+	// distance is the sender's round trip to the nearest third of the stake, or 0 if it has not measured that.
+	distance time.Duration
 }
 
 func (h heartbeat) encode() []byte {
 	message := wire.AppendBool(wire.AppendBool(wire.AppendBool(nil, h.ready), h.request), h.isBlocked)
 	message = wire.AppendBool(append(message, byte(h.linkCondition)), h.hasInboundLoss)
-	message = binary.BigEndian.AppendUint16(message, uint16(min(h.busyTime.Milliseconds(), math.MaxUint16)))
+	for _, field := range []time.Duration{h.busyTime, h.distance} {
+		message = binary.BigEndian.AppendUint16(message, uint16(min(field.Milliseconds(), math.MaxUint16)))
+	}
 	for _, field := range []int64{h.sentAt, h.echo, int64(h.held), int64(h.blockAge)} {
 		message = binary.BigEndian.AppendUint64(message, uint64(field))
 	}
@@ -41,7 +45,8 @@ func readHeartbeat(reader *wire.Reader) heartbeat {
 		localCauses: localCauses{
 			hasInboundLoss: reader.Bool(), busyTime: time.Duration(reader.Uint16()) * time.Millisecond,
 		},
-		sentAt: int64(reader.Uint64()), echo: int64(reader.Uint64()), held: time.Duration(reader.Uint64()),
+		distance: time.Duration(reader.Uint16()) * time.Millisecond,
+		sentAt:   int64(reader.Uint64()), echo: int64(reader.Uint64()), held: time.Duration(reader.Uint64()),
 		blockAge: time.Duration(reader.Uint64()), height: reader.Uvarint(),
 	}
 	if h.linkCondition >= conditionCount || h.blockAge < 0 {

@@ -38,6 +38,9 @@ type Verdict struct {
 	Degraded chain.Bitmap
 	// Distant holds the degraded members whose round trip still lets a batch or a proposer wait for them.
 	Distant chain.Bitmap
+	// Standby holds the members that are too far from the others to mix, which can include this validator. That is no
+	// fault, but the others are in Degraded.
+	Standby chain.Bitmap
 	// Conditions is indexed by ID. It includes this validator, and conditions that are too common to exclude for.
 	Conditions [chain.MaxValidators]Condition
 	// HasFaultyLink means that this validator's own link fails its test, or failed during the last heartbeats. Both sets
@@ -181,11 +184,12 @@ func (w *Watcher) buildVerdict() *Verdict {
 		}
 	}
 	verdict.Degraded = removeCommonFaults(w.roster, verdict.Degraded, verdict.Unavailable, deaf).Union(deaf.Intersect(w.excluded))
+	w.applyStandby(verdict)
 	if verdict.HasFaultyLink {
 		verdict.Unavailable, verdict.Degraded = verdict.Unavailable.Intersect(w.excluded), verdict.Degraded.Intersect(w.excluded)
 	}
 	for id := range verdict.Degraded.All() {
-		if w.conditions[id] == Delayed && w.peers[id].isAwaited {
+		if (w.conditions[id] == Delayed || w.conditions[id] == Healthy) && w.peers[id].isAwaited {
 			verdict.Distant.Set(id)
 		}
 	}

@@ -1,6 +1,7 @@
 // Package peerwatch is a validator's failure detector and network clock. Its Verdict is the only source of suspects.
 //
 //	watcher.go     one heartbeat per slot to every peer: does it answer in time, and does it receive? ─┐
+//	distance.go    is it much further from the others than most of the stake?                         ─┤
 //	progress.go    does it save blocks as early as most of the stake?                                 ─┤
 //	localcause.go  do this validator's own disk, CPU or downlink explain a late block?                ─┤
 //	sweep.go       after lost pings: which peers have just failed?                                    ─┤
@@ -11,6 +12,7 @@
 package peerwatch
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -25,8 +27,9 @@ const (
 	// MaxRoundTrip is the longest round trip of a member that is not suspected. A more distant exit's hand-off would miss
 	// the builders' grace period.
 	MaxRoundTrip = 800 * time.Millisecond
-	// maxAwaitedRoundTrip is the longest round trip of a suspect that batches and proposers still wait for.
-	maxAwaitedRoundTrip = time.Second
+	// maxAwaitedRoundTrip is the longest round trip of a live suspect that batches and proposers still wait for. It is
+	// that of two members which are each within MaxRoundTrip of the others.
+	maxAwaitedRoundTrip = 2 * MaxRoundTrip
 	// One peer can request an answer every minAnswerInterval, but after answerBurst only answersPerSlot.
 	minAnswerInterval           = 200 * time.Millisecond
 	answerBurst, answersPerSlot = 4, 10
@@ -108,6 +111,7 @@ type peer struct {
 	ownTimestamps    [16]timestamp
 	echoedAt         time.Time
 	hasSlowRoundTrip bool
+	distanceState
 	// isAwaited means that the last echo was within maxAwaitedRoundTrip.
 	isAwaited bool
 	// isOffsetPrecise means that offset comes from a round trip within maxPreciseRoundTrip.
@@ -149,6 +153,7 @@ type Watcher struct {
 	link       linkTest
 	sweep      sweep
 	requests   requestQueue
+	distances  distances
 	// These are from the last heartbeat stage.
 	localCauses   localCauses
 	totalBusyTime time.Duration
@@ -223,7 +228,7 @@ func (w *Watcher) HandleMessage(from chain.ValidatorID, message []byte) error {
 	sender.heardAt, sender.sentAt, sender.isSilent, sender.unheardSince = now, received.sentAt, false, time.Time{}
 	sender.ready, sender.isBlocked, sender.linkCondition = received.ready, received.isBlocked, received.linkCondition
 	sender.height, sender.savedAt = received.height, now.Add(-received.blockAge)
-	sender.localCauses = received.localCauses
+	sender.localCauses, sender.distance = received.localCauses, cmp.Or(received.distance, sender.distance)
 	echoIndex := slices.IndexFunc(sender.ownTimestamps[:], func(own timestamp) bool { return own.sentAt == received.echo })
 	if received.echo != 0 && echoIndex >= 0 {
 		w.recordEcho(now, sender, received, sender.ownTimestamps[echoIndex].local)
@@ -247,7 +252,7 @@ func (w *Watcher) recordEcho(now time.Time, sender *peer, received heartbeat, re
 	sender.isDeaf = sender.isDeaf && !w.hasRecentEcho(sender)
 	requestedNs, arrivedNs := clock.ToSteady(requestedAt).UnixNano(), clock.ToSteady(now).UnixNano()
 	roundTrip := received.measureRoundTrip(requestedNs, arrivedNs)
-	sender.hasSlowRoundTrip = roundTrip < 0 || roundTrip > MaxRoundTrip
+	sender.roundTrip, sender.hasSlowRoundTrip = roundTrip, roundTrip < 0 || roundTrip > MaxRoundTrip
 	sender.isDelayed, sender.isAwaited = sender.isDelayed && sender.hasSlowRoundTrip, roundTrip >= 0 && roundTrip <= maxAwaitedRoundTrip
 	w.recordOffset(now, sender, time.Duration(received.sentAt-arrivedNs)+roundTrip/2, roundTrip)
 }
@@ -262,7 +267,7 @@ func (w *Watcher) sendHeartbeat(now time.Time, to chain.ValidatorID, request, re
 	message := heartbeat{
 		ready: w.config.IsReady(), isBlocked: w.config.IsBlocked(), request: request, linkCondition: w.link.condition,
 		sentAt: w.config.Clock.ToSteady(now).Add(w.config.Clock.readWallOffset()).UnixNano(),
-		height: block.Height, blockAge: max(now.Sub(block.SavedAt), 0), localCauses: w.localCauses,
+		height: block.Height, blockAge: max(now.Sub(block.SavedAt), 0), localCauses: w.localCauses, distance: w.distances.own,
 	}
 	if !recipient.heardAt.IsZero() {
 		message.echo, message.held = recipient.sentAt, now.Sub(recipient.heardAt)
@@ -287,6 +292,7 @@ func (w *Watcher) advanceCycle(now time.Time) time.Time {
 		delay := max(interval*requestPercent/100, minStageDuration, time.Duration(len(w.peers))*heartbeatSpacing)
 		w.stage, w.stageAt = stageRequest, now.Add(delay)
 	case stageRequest:
+		w.planDistanceCheck()
 		requestedAt := w.queueRequests(now)
 		w.requests.nextCycleAt = now.Add(time.Duration(w.requests.pending.Count()) * requestSpacing)
 		w.stage, w.stageAt = stageEvaluate, requestedAt.Add(max(interval*evaluationPercent/100, minStageDuration))
@@ -294,6 +300,7 @@ func (w *Watcher) advanceCycle(now time.Time) time.Time {
 		w.requests.isRepeated = false
 		w.evaluateExchanges(now)
 		w.evaluateProgress(now)
+		w.evaluateDistances()
 		w.updateConditions(now)
 		w.updateOffset(now)
 		w.config.OnChange() // The own condition is not among those of the peers.
