@@ -36,6 +36,8 @@ type MemberStatus struct {
 	// Condition says why this validator suspects the member, or is empty.
 	Condition string `json:"condition,omitempty"`
 	Live      bool   `json:"live"` // in the certified directory
+	// IsOnStandby means that the member is too far from the others to mix.
+	IsOnStandby bool `json:"standby,omitempty"`
 	// LacksLinkTo names a voter without a link to the member, or is empty. It and PortClosed are members' claims.
 	LacksLinkTo string `json:"lacks_link_to,omitempty"`
 	PortClosed  bool   `json:"port_closed,omitempty"`
@@ -204,7 +206,7 @@ func (s *Status) findProblem() string {
 	if index := slices.IndexFunc(s.Layers[:], func(layer LayerStatus) bool { return layer.Live == 0 }); index >= 0 {
 		return fmt.Sprintf("payments may stall: layer %d has no healthy mix", index+1)
 	}
-	if slices.ContainsFunc(s.Members, func(member MemberStatus) bool { return member.Name == s.Name && !member.Live }) {
+	if slices.ContainsFunc(s.Members, func(member MemberStatus) bool { return member.Name == s.Name && !member.Live && !member.IsOnStandby }) {
 		return "not mixing: the other validators have left it out of the live set"
 	}
 	return ""
@@ -232,7 +234,7 @@ func (n *Node) listMembers(
 		}
 		members = append(members, MemberStatus{
 			ID: id, Name: member.Name, Stake: member.Stake, Layer: member.Layer,
-			State: state, Condition: verdict.Conditions[id].String(), Live: directory.Live.Has(id),
+			State: state, Condition: verdict.Conditions[id].String(), Live: directory.Live.Has(id), IsOnStandby: verdict.Standby.Has(id),
 		})
 	}
 	return members, verdict.Conditions[self].String()

@@ -120,10 +120,13 @@ func (s *Status) describeEquivocations() string {
 // listNetworkRows returns what only a member knows.
 func (s *Status) listNetworkRows() []ReportRow {
 	unreachable, abstaining, suspects := s.listNames(MemberUnreachable), s.listNames(MemberAbstaining), s.listSuspects()
-	var droppers []string
+	var droppers, standby []string
 	for _, member := range s.Members {
 		if slices.Contains(s.Mix.Droppers, member.ID) {
 			droppers = append(droppers, member.Name)
+		}
+		if member.IsOnStandby {
+			standby = append(standby, member.Name)
 		}
 	}
 	rows := []ReportRow{
@@ -133,6 +136,9 @@ func (s *Status) listNetworkRows() []ReportRow {
 		{"Abstaining", formatNames(abstaining), len(abstaining) > 0},
 		{"Degraded", formatNames(suspects), len(suspects) > 0},
 		{"Droppers", formatNames(droppers), len(droppers) > 0},
+	}
+	if len(standby) > 0 {
+		rows = append(rows, ReportRow{"Standby", formatNames(standby), false})
 	}
 	return slices.Concat(rows, s.listRouterRows(), s.listLayerRows(), s.listCohortRows())
 }

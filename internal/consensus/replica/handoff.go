@@ -64,6 +64,10 @@ func (s *handoffSender) advance() {
 // getDueTime lets a validator that is not a routed exit hand off early. It has no mix to drain, and no builder waits for it.
 func (s *handoffSender) getDueTime() time.Time {
 	if !s.isRoutedExit() {
+		// One that is excluded, or whose transactions a block has omitted, may be far from the builders.
+		if !s.directory.Live.Has(s.self) || s.mempool.Len() > 0 {
+			return s.plannedAt
+		}
 		return s.schedule.getSlotStart().Add(s.parameters.HandoffOffset / 2)
 	}
 	// headStart keeps that order when the plan arrives after both times.

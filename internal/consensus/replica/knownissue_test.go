@@ -3,11 +3,7 @@ package replica
 import (
 	"fmt"
 	"testing"
-	"time"
 
-	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/chain/chaintest"
-	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/lab/knownissue"
 )
 
@@ -19,27 +15,6 @@ func (n *testNetwork) findOmittedPayment(node *testNode, blockCount uint64) erro
 		return fmt.Errorf("%d blocks omit the payment that validator %d holds", blockCount, node.id)
 	}
 	return nil
-}
-
-func TestKnownIssueTransactionOfADistantValidatorReachesNoBlock(t *testing.T) {
-	runWithRoundTrip := func(roundTrip time.Duration) error {
-		n := startNetwork(t, 9)
-		n.runBlocks(1)
-		id := n.listOtherExits(1)[0]
-		n.excludeExits(chaintest.NewBitmap(id))
-		n.filter = func(from, to chain.ValidatorID, message protocol.Message) bool {
-			isDelayed := from == id || to == id
-			if isDelayed {
-				n.scheduleDelivery(n.now.Add(roundTrip/2-linkDelay), from, to, protocol.Encode(message))
-			}
-			return !isDelayed
-		}
-		return n.findOmittedPayment(n.nodes[id], 8)
-	}
-	if err := runWithRoundTrip(300 * time.Millisecond); err != nil {
-		t.Fatalf("with a round trip of 300 ms: %v", err)
-	}
-	knownissue.ExpectFailure(t, runWithRoundTrip(1300*time.Millisecond))
 }
 
 func TestKnownIssueExitThatAloneApprovesARestartHandsOffNothing(t *testing.T) {

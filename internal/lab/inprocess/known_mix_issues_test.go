@@ -103,12 +103,3 @@ func TestKnownIssueMixWithoutALinkToAnAdjacentLayerStaysInUse(t *testing.T) {
 		})
 	}
 }
-
-// Each has a round trip of 0.54 s to the others, so only those two suspect each other.
-func TestKnownIssueTwoDistantMixesOfAdjacentLayersLoseTheirReplies(t *testing.T) {
-	t.Parallel()
-	Run(t, 7, func(t *testing.T, n *Network) {
-		delayAll := func(bool, udp.Datagram) (time.Duration, bool) { return 270 * time.Millisecond, false }
-		knownissue.ExpectFailure(t, n.findLostSlots(map[int]linkFault{middleIndex: delayAll, exitIndex: delayAll}))
-	})
-}

@@ -229,7 +229,7 @@ func (w *Watcher) evaluateExchanges(now time.Time) {
 		}
 		state.isSilent = state.heardAt.Before(w.cycleStart)
 		state.isDeaf = !state.isSilent && !w.hasRecentEcho(state)
-		state.isDelayed = !state.isSilent && state.hasSlowRoundTrip
+		state.isDelayed = state.hasSlowRoundTrip // Its heartbeat may still arrive, and end the silence.
 		if state.isSilent || state.isDeaf || state.isDelayed {
 			failed.Set(id)
 		}
