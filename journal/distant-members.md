@@ -1,0 +1,54 @@
+# Members on satellite links
+
+## Problem
+
+A member was excluded at a round trip of 0.8 s, and awaited below that. With a quarter of the validators at 0.6 s, everybody's p99 was 27 to 32 s. At 1.2 s it was 13 s, because they were excluded.
+
+The waits were sized for one distant mix. With a quarter of them, a packet can cross two or three, the proposer or a builder can be distant too, and the stragglers are too many for an allowance. At 0.6 s, 1,055 payments of
+11,000 missed their hand-off and 1,079 their reply batch.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Longer waits | No slot is lost, but a slot has eight hops between validators and each waits for the slowest. At 0.8 s that is over 4 s for everybody (derived). |
+| A lower fixed limit | A network that spans continents would exclude honest members, and one whose members are all on satellites would have no verdict at all. |
+| Each validator compares its round trip to a peer with its median round trip | Opinions differ with geography. Whoever is far from a few honest validators can then be excluded by those and a faulty minority, and certificates need a common set. |
+| A flag in the roster, as for slow uplinks | Operators would have to declare it, and a link that falls back to a satellite changes within a minute. |
+| **Each member announces its own distance, and all compare the same numbers** | Chosen. The existing reports and certificates carry the result, so no header changes. |
+
+A member's distance is its round trip to the nearest third of the stake. I first took the median. But a faulty third that delays its answers to a victim, together with an honest quarter on satellites, is over half: the victim would
+have announced a satellite's distance and excluded itself. The nearest third can always consist of honest members. Faulty ones can only shorten it, which keeps a distant member in use.
+
+The reference is the median of the announced distances by stake. Faulty members can lower it to the honest lower quartile, and never below 0, so a member within the margin of half of the honest stake stays in use.
+The two-thirds quantile would be harder to lower, but it puts nobody on standby once the distant members hold a third of the running stake, as a quarter does after a blackout.
+
+At least half of a layer's running members stay in use, the nearest first. That is the bound that the reserve of slow uplinks has: no claim earns more than twice an equal share.
+
+Standby is not a condition of the verdict. A satellite link is no fault that its operator could repair, so the validator stays ready.
+
+## The margin
+
+24 validator processes, 2,000 phones, 100 payments a second. Two validators of each layer get the delay at 1 s, on what they send. The p99 is of the payments from 40 to 110 s. One run a cell, on a loaded machine, and every record passed its check.
+
+RESULTS
+
+## A second measurement
+
+One stall during the heartbeats spoils all of a validator's samples, and its phones would move twice. I meant to confirm a claim with the observer's own round trip, but that is no second sample: the stalled member's late reading of a heartbeat
+is in the next echo too. The minimum of two slots would cost a slot. So a member that is about to announce a remote distance asks all peers for a heartbeat again, within the same cycle.
+
+## Pairs, and the distant validator's own transactions
+
+Two members that each stay in use can be up to 1.6 s apart. A live suspect that only answers late is now awaited up to that, and not 1 s. Its allowance is still at most 1 s, so a faulty mix gains nothing.
+
+A validator that is not an exit handed off at 0.45 s, whatever its distance, and no builder waits for it. It now hands off when the plan arrives, about 0.9 s sooner, if it is not live or a block has omitted its transactions.
+Doing that always would make every office command that arrives in those 0.9 s wait a slot. The plan leaves about 1.45 s before the builders close, so that is the longest round trip that works.
+
+## Replaced tests
+
+| removed | replacement |
+|---|---|
+| `TestKnownIssueTwoDistantMixesOfAdjacentLayersLoseTheirReplies` | `TestTwoDistantMixesOfAdjacentLayersLoseNoReplies`, with the same faults |
+| `TestKnownIssueTransactionOfADistantValidatorReachesNoBlock` | `TestTransactionOfADistantValidatorReachesABlock`, which allows three blocks and not eight, and adds a live validator |
+| `TestDistantSuspectIsAwaitedUpToOneSecond` | `TestDistantSuspectIsAwaitedUpToTwiceTheRoundTripLimit` |
