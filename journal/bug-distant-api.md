@@ -7,6 +7,6 @@ Its mix key stayed at generation 2, while the others reached 8.
 
 **Cause.** A validator that is not a routed exit hands off at half of `handoff_offset_ns`, whatever its round trip, and no builder waits for it. Its transactions and actions arrive too late at every height, and an excluded validator does not propose.
 
-**Open.** No fix was tried. Neither needs a mix delay, so both could leave when the plan arrives.
+**Fix.** Neither needs a mix delay, so both leave when the plan arrives ([distant-members.md](distant-members.md)).
 
-**Test.** `TestKnownIssueTransactionOfADistantValidatorReachesNoBlock`, which is expected to fail.
+**Test.** `TestTransactionOfADistantValidatorReachesABlock`.

@@ -18,3 +18,5 @@ An entry and a middle cost 21 of 164. With 0.76 s between the two it was 0 of 19
 At 0.96 s, 12 of 154 are slow (18 of 150 before these fixes). A test that requires no lost slot cannot serve as a control: at 0.68 s, 19 of 120 runs lost one to three of their payments' slots.
 
 **Tests.** `TestDistantSuspectIsAwaitedUpToOneSecond`, `TestProposerAwaitsADistantSuspect`, and for 1.08 s `TestKnownIssueTwoDistantMixesOfAdjacentLayersLoseTheirReplies`.
+
+[distant-members.md](distant-members.md) has the later fix for 1.08 s, and the tests that replace these.

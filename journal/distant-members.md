@@ -31,7 +31,16 @@ Standby is not a condition of the verdict. A satellite link is no fault that its
 
 24 validator processes, 2,000 phones, 100 payments a second. Two validators of each layer get the delay at 1 s, on what they send. The p99 is of the payments from 40 to 110 s. One run a cell, on a loaded machine, and every record passed its check.
 
-RESULTS
+| round trip of the quarter | before | after |
+|---|---|---|
+| 0.12 s, the control | 12.6 s | |
+| 0.3 s | 13.4 s | in use, as before |
+| 0.33 s | | 12.7 s |
+| 0.45 s | 17.6 s | |
+| 0.6 s | 29.4 s | 12.8 s |
+| 0.8 s | | 12.8 s |
+
+So 0.18 s beyond the median costs 0.8 s and no slot, and 0.33 s costs slots. The margin is 0.2 s.
 
 ## A second measurement
 
