@@ -19,15 +19,17 @@ const (
 const (
 	hasChangeFlag = 1 << iota
 	hasMotionsFlag
+	hasHopReportsFlag
 )
 
 // Actions are the signed statements in a block that change the Directory.
 type Actions struct {
-	Reports  []LivenessReport // with disjoint Signers
-	MixKeys  []MixKeyAnnouncement
-	Evidence []Evidence
-	Motions  []Motion
-	Change   *CertifiedChange // applies after Motions
+	Reports    []LivenessReport // with disjoint Signers
+	MixKeys    []MixKeyAnnouncement
+	Evidence   []Evidence
+	Motions    []Motion
+	Change     *CertifiedChange // applies after Motions
+	HopReports []HopReport      // with disjoint Signers
 }
 
 // Append appends the binary form.
@@ -42,6 +44,10 @@ func (a Actions) Append(buffer []byte) []byte {
 		buffer[flagsIndex] |= hasMotionsFlag
 		buffer = wire.AppendList(buffer, a.Motions)
 	}
+	if len(a.HopReports) > 0 {
+		buffer[flagsIndex] |= hasHopReportsFlag
+		buffer = wire.AppendList(buffer, a.HopReports)
+	}
 	return buffer
 }
 
@@ -52,13 +58,18 @@ func ReadActions(reader *wire.Reader) Actions {
 		MixKeys:  wire.ReadList(reader, MaxAnnouncements, ReadMixKeyAnnouncement),
 		Evidence: wire.ReadList(reader, MaxEvidence, ReadEvidence),
 	}
-	flags := reader.Bounded(hasChangeFlag | hasMotionsFlag)
+	flags := reader.Bounded(hasChangeFlag | hasMotionsFlag | hasHopReportsFlag)
 	if flags&hasChangeFlag != 0 {
 		actions.Change = new(ReadCertifiedChange(reader))
 	}
 	if flags&hasMotionsFlag != 0 {
 		if actions.Motions = wire.ReadList(reader, MaxMotions, ReadMotion); len(actions.Motions) == 0 {
 			reader.Fail("actions have an empty motion list")
+		}
+	}
+	if flags&hasHopReportsFlag != 0 {
+		if actions.HopReports = wire.ReadList(reader, MaxReportGroups, ReadLivenessReport); len(actions.HopReports) == 0 {
+			reader.Fail("actions have an empty list of hop reports")
 		}
 	}
 	return actions

@@ -77,8 +77,9 @@ func (b Bitmap) Append(buffer []byte) []byte {
 }
 
 // ReadBitmap reads a Bitmap.
-func ReadBitmap(reader *wire.Reader) (bitmap Bitmap) {
-	field := reader.Sized(len(bitmap))
+func ReadBitmap(reader *wire.Reader) Bitmap { return parseBitmap(reader, reader.Sized(len(Bitmap{}))) }
+
+func parseBitmap(reader *wire.Reader, field []byte) (bitmap Bitmap) {
 	if bytes.HasSuffix(field, []byte{0}) {
 		reader.Fail("bitmap has a trailing zero byte")
 	}

@@ -52,6 +52,9 @@ func (t MixKeyTable) replaceKey(id ValidatorID, key Key) MixKeyTable {
 type Directory struct {
 	Roster *Roster
 	Live   Bitmap
+	// LossyHops holds each member's latest HopReport, without trailing empty ones. CutLinks follows from it.
+	LossyHops []Bitmap
+	CutLinks  CutLinks
 	// Active is in use, Next follows it, and Pending collects announcements. A validator that
 	// announces nothing keeps its previous key.
 	Active, Next, Pending MixKeyTable
@@ -62,7 +65,7 @@ type Directory struct {
 
 // Append appends the binary form.
 func (d *Directory) Append(buffer []byte) []byte {
-	buffer = d.appendTables(d.Live.Append(d.Roster.Append(buffer)))
+	buffer = d.appendTables(appendWithSection(d.Roster.Append(buffer), d.Live, encodeLossyHops(d.LossyHops)))
 	if d.Roster.Format >= Format5 {
 		buffer = d.Governance.Append(buffer)
 	}
@@ -76,11 +79,10 @@ func (d *Directory) appendTables(buffer []byte) []byte {
 
 // ReadDirectory reads a Directory of the network of g.
 func (g *Genesis) ReadDirectory(reader *wire.Reader) *Directory {
-	d := &Directory{
-		Roster: g.ReadRoster(reader), Live: ReadBitmap(reader),
-		Active: ReadMixKeyTable(reader), Next: ReadMixKeyTable(reader), Pending: ReadMixKeyTable(reader),
-		Announced: ReadBitmap(reader), Equivocators: ReadBitmap(reader),
-	}
+	d := &Directory{Roster: g.ReadRoster(reader)}
+	d.readLiveAndLossyHops(reader)
+	d.Active, d.Next, d.Pending = ReadMixKeyTable(reader), ReadMixKeyTable(reader), ReadMixKeyTable(reader)
+	d.Announced, d.Equivocators = ReadBitmap(reader), ReadBitmap(reader)
 	if d.Roster != nil && d.Roster.Format >= Format5 {
 		d.Governance = readGovernance(reader)
 	}
@@ -90,7 +92,7 @@ func (g *Genesis) ReadDirectory(reader *wire.Reader) *Directory {
 // Hash returns the value of HeaderExtension.DirectoryHash.
 func (d *Directory) Hash() Hash {
 	rosterHash := d.Roster.hash
-	content := d.appendTables(d.Live.Append(rosterHash[:]))
+	content := d.appendTables(appendWithSection(rosterHash[:], d.Live, encodeLossyHops(d.LossyHops)))
 	if d.Roster.Format >= Format5 {
 		content = d.Governance.appendSummary(content)
 	}
@@ -99,12 +101,12 @@ func (d *Directory) Hash() Hash {
 
 // FillHeader sets the fields of header that describe the directory.
 func (d *Directory) FillHeader(header *Header) {
-	header.RosterEpoch, header.RosterHash, header.Live = d.Roster.Epoch, d.Roster.hash, d.Live
+	header.RosterEpoch, header.RosterHash, header.Live, header.CutLinks = d.Roster.Epoch, d.Roster.hash, d.Live, d.CutLinks
 	header.MixKeyEpoch, header.MixKeysHash, header.NextMixKeysHash = d.Active.Epoch, d.Active.Hash(), d.Next.Hash()
 }
 
 // GetView returns the part of the directory that routing needs.
-func (d *Directory) GetView() View { return View{d.Roster, d.Live, d.Active} }
+func (d *Directory) GetView() View { return View{d.Roster, d.Live, d.Active, d.CutLinks} }
 
 // Apply verifies the actions of the block first proposed at height and round, and returns the directory after it.
 func (d *Directory) Apply(scheme Scheme, genesis *Genesis, height uint64, round uint32, actions Actions) (*Directory, error) {
@@ -118,7 +120,11 @@ func (d *Directory) Apply(scheme Scheme, genesis *Genesis, height uint64, round 
 		}
 		reporters = reporters.Union(report.Signers)
 	}
-	next.Live = d.ComputeLive(actions.Reports)
+	lossyHops, err := d.applyHopReports(scheme, chainID, height, round, actions.HopReports)
+	if err != nil {
+		return nil, err
+	}
+	next.Live, next.LossyHops = d.ComputeLive(actions.Reports), lossyHops
 	for _, announcement := range actions.MixKeys {
 		if err := next.CheckAnnouncement(scheme, chainID, announcement); err != nil {
 			return nil, err
@@ -142,7 +148,6 @@ func (d *Directory) Apply(scheme Scheme, genesis *Genesis, height uint64, round 
 	}
 	if actions.Change != nil {
 		var roster *Roster
-		var err error
 		if round == RestartRound {
 			roster, err = next.checkRestart(scheme, height, *actions.Change)
 		} else {
@@ -152,6 +157,9 @@ func (d *Directory) Apply(scheme Scheme, genesis *Genesis, height uint64, round 
 			return nil, err
 		}
 		next.replaceRoster(roster)
+	}
+	if len(actions.HopReports) > 0 || next.Live != d.Live || next.Roster != d.Roster {
+		next.CutLinks = next.computeCutLinks()
 	}
 	if next.Roster.Format >= Format5 {
 		next.finishBlock()

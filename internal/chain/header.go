@@ -18,7 +18,8 @@ type Header struct {
 	MixKeyEpoch     uint32
 	MixKeysHash     Hash
 	NextMixKeysHash Hash
-	Live            Bitmap // the members that phones route through
+	Live            Bitmap   // the members that phones route through
+	CutLinks        CutLinks // the links between them that phones avoid
 	ExtensionHash   Hash
 }
 
@@ -29,17 +30,19 @@ func (h Header) Append(buffer []byte) []byte {
 	buffer = append(binary.BigEndian.AppendUint32(buffer, h.RosterEpoch), h.RosterHash[:]...)
 	buffer = append(binary.BigEndian.AppendUint32(buffer, h.MixKeyEpoch), h.MixKeysHash[:]...)
 	buffer = append(buffer, h.NextMixKeysHash[:]...)
-	return append(h.Live.Append(buffer), h.ExtensionHash[:]...)
+	return append(appendWithSection(buffer, h.Live, []byte(h.CutLinks)), h.ExtensionHash[:]...)
 }
 
 // ReadHeader reads a Header.
 func ReadHeader(reader *wire.Reader) Header {
-	return Header{
+	header := Header{
 		Height: reader.Uvarint(), Slot: reader.Uvarint(), AccountRoot: ReadHash(reader),
 		RosterEpoch: reader.Uint32(), RosterHash: ReadHash(reader),
 		MixKeyEpoch: reader.Uint32(), MixKeysHash: ReadHash(reader), NextMixKeysHash: ReadHash(reader),
-		Live: ReadBitmap(reader), ExtensionHash: ReadHash(reader),
 	}
+	live, cutLinks := readWithSection(reader, maxHeaderBitmapBytes)
+	header.Live, header.CutLinks, header.ExtensionHash = live, CutLinks(cutLinks), ReadHash(reader)
+	return header
 }
 
 // Hash returns the block's ID.

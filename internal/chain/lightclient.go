@@ -73,7 +73,9 @@ func (c *LightClient) Header() Header { return c.header }
 func (c *LightClient) ListTransitions() []Transition { return c.rosters.Transitions }
 
 // GetView returns the routing view of Header. Its keys are stale while GetRequest is urgent.
-func (c *LightClient) GetView() View { return View{c.rosters.Roster, c.header.Live, c.active} }
+func (c *LightClient) GetView() View {
+	return View{c.rosters.Roster, c.header.Live, c.active, c.header.CutLinks}
+}
 
 // Update verifies proof and adopts it if it is higher than Header. A nil result means that proof
 // and ListTransitions together certify proof.Header, whatever its height.

@@ -8,9 +8,10 @@ import (
 
 // View is what a sender needs to route a packet. It shares its contents and is cheap to copy.
 type View struct {
-	Roster *Roster
-	Live   Bitmap
-	Keys   MixKeyTable
+	Roster   *Roster
+	Live     Bitmap
+	Keys     MixKeyTable
+	CutLinks CutLinks
 }
 
 // GetMixKey returns the current mix key of member id.

@@ -76,6 +76,9 @@ func (n *Node) stepReplica() error {
 	if verdict := n.newVerdict.Swap(nil); verdict != nil {
 		n.replica.SetClockOffset(n.clock.GetOffset())
 		n.replica.SetSuspects(n.getSteadyTime(), verdict.Unavailable)
+		if hops := n.mixer.GetProbeVerdict().LossyHops; hops != nil {
+			n.replica.SetLossyHops(n.getSteadyTime(), *hops)
+		}
 		n.replica.SetDistant(verdict.Distant)
 		n.replica.SetDegraded(n.getSteadyTime(), verdict.Degraded)
 	}

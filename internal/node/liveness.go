@@ -102,7 +102,7 @@ func (n *Node) distributeVerdicts(ctx context.Context) error {
 		n.mixer.SetSuspects(verdict.GetUnawaited())
 		// The headers of an entry that lags cannot tell its phones that it is excluded.
 		isLagging := self < chain.MaxValidators && verdict.Conditions[self] == peerwatch.Lagging
-		isIsolated := n.isIsolated.Load() || n.mixer.IsLosingProbes()
+		isIsolated := n.isIsolated.Load() || n.mixer.GetProbeVerdict().IsLosingProbes
 		n.transport.phones.SetIsolated(isIsolated || isLagging || n.lowCoverageCount.Load() >= lowCoverageThreshold)
 		n.newVerdict.Store(verdict)
 		n.inbox.wake()

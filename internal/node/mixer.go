@@ -34,8 +34,8 @@ func (n *Node) createMixer() *mix.Mixer {
 		ListPhones:        n.transport.listPhones, Answer: n.answerFromCommitted, IsFetching: n.pages.isFetching,
 		CountDelayedFrames: func() uint64 { return n.transport.phones.GetStatistics().DelayedFrames },
 		ReadTransition:     n.ReadTransition, Links: watchedLinks{n.transport.mesh},
-		OnSelfTestChange: n.signalVerdictChange,
-		UsedSlots:        n.loadUsedSlots(), OnUsedSlotsChange: n.usedSlots.changed.notify,
+		OnProbeVerdictChange: n.signalVerdictChange,
+		UsedSlots:            n.loadUsedSlots(), OnUsedSlotsChange: n.usedSlots.changed.notify,
 	})
 }
 

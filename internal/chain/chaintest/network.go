@@ -118,6 +118,13 @@ func (n *Network) Announce(t testing.TB, id chain.ValidatorID, key chain.Key) ch
 	return announcement
 }
 
+// ReportHops returns member id's signed report of hops for the next block.
+func (n *Network) ReportHops(t testing.TB, id chain.ValidatorID, hops chain.Bitmap) chain.HopReport {
+	t.Helper()
+	message := chain.BuildHopReportSignBytes(n.Genesis.ID(), n.Proof.Header.Height+1, 0, hops)
+	return chain.HopReport{Suspects: hops, Signers: NewBitmap(id), Signature: n.Sign(t, NewBitmap(id), message)}
+}
+
 // NewBitmap returns the set of ids.
 func NewBitmap(ids ...chain.ValidatorID) (bitmap chain.Bitmap) {
 	for _, id := range ids {

@@ -91,22 +91,23 @@ func appendRate(buffer []byte, bitsPerSecond int64) []byte {
 
 func readRate(reader *wire.Reader) int64 { return int64(reader.Bounded(maxUplinkRate)) }
 
-// Report is the sender's liveness report for a round's proposer.
+// Report is the sender's liveness report or hop report for a round's proposer.
 type Report struct {
 	Position
-	Suspects  chain.Bitmap
-	Signature chain.Signature
+	Suspects    chain.Bitmap
+	Signature   chain.Signature
+	IsHopReport bool
 }
 
 // GetKind implements Message.
 func (*Report) GetKind() Kind { return KindReport }
 
 func (r *Report) appendTo(buffer []byte) []byte {
-	return append(r.Suspects.Append(r.appendPosition(buffer)), r.Signature[:]...)
+	return wire.AppendBool(append(r.Suspects.Append(r.appendPosition(buffer)), r.Signature[:]...), r.IsHopReport)
 }
 
 func (r *Report) readFrom(reader *wire.Reader) {
-	*r = Report{readPosition(reader), chain.ReadBitmap(reader), chain.ReadSignature(reader)}
+	*r = Report{readPosition(reader), chain.ReadBitmap(reader), chain.ReadSignature(reader), reader.Bool()}
 }
 
 // Actions offers mix keys, evidence and a roster change to a round's proposer.

@@ -19,6 +19,7 @@ type handoffSender struct {
 
 	hasSentCapacity bool
 	sentReport      *chain.Bitmap
+	sentHopReport   *chain.Bitmap
 	announcedDelay  time.Duration
 	plannedAt       time.Time // when the plan arrived
 	// handoffs holds the fragments of each range, and is nil before the hand-off.
@@ -37,6 +38,7 @@ func (s *handoffSender) advance() {
 		})
 	}
 	s.sendReport()
+	s.sendHopReport()
 	if s.plan != nil && s.plannedAt.IsZero() {
 		s.plannedAt = s.clock.now
 	}

@@ -43,11 +43,12 @@ type peerTable struct {
 	roster *chain.Roster
 	self   chain.ValidatorID
 	// exits holds the validators that hand off whether or not they hold transactions.
-	exits    chain.Bitmap
-	byID     chain.ValidatorTable[peer]
-	suspects *chain.Bitmap // nil before SetSuspects
-	degraded chain.Bitmap
-	distant  chain.Bitmap // see SetDistant
+	exits     chain.Bitmap
+	byID      chain.ValidatorTable[peer]
+	suspects  *chain.Bitmap // nil before SetSuspects
+	degraded  chain.Bitmap
+	distant   chain.Bitmap  // see SetDistant
+	lossyHops *chain.Bitmap // nil before SetLossyHops
 }
 
 // setRoster forgets and returns the peers whose ID belongs to another key in next. If isRunning, it ignores such an ID

@@ -40,7 +40,7 @@ type planner struct {
 func newPlanner(r *roundState) *planner {
 	return &planner{
 		roundInfo: r.roundInfo, builder: r.builder, relay: r.relay, capacities: make(dissemination.Capacities),
-		actions: actionCollector{roundInfo: r.roundInfo, reports: make(map[chain.ValidatorID]*protocol.Report)},
+		actions: actionCollector{roundInfo: r.roundInfo, reports: reportTable{}, hopReports: reportTable{}},
 	}
 }
 

@@ -4,22 +4,30 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 )
 
+// reportTable holds the latest report of each validator.
+type reportTable map[chain.ValidatorID]*protocol.Report
+
 // actionCollector gathers the actions of a new block on its proposer.
 type actionCollector struct {
 	*roundInfo
-	reports map[chain.ValidatorID]*protocol.Report
-	actions chain.Actions
+	reports, hopReports reportTable
+	actions             chain.Actions
 }
 
 func (b *actionCollector) handleMessage(from chain.ValidatorID, message protocol.RoundMessage) {
 	switch message := message.(type) {
 	case *protocol.Report:
-		b.reports[from] = message
+		if message.IsHopReport {
+			b.hopReports[from] = message
+		} else {
+			b.reports[from] = message
+		}
 	case *protocol.Actions:
 		if b.getActionVerifier().MergeActions(&b.actions, message.Actions) != nil {
 			b.peers.ignore(from, "invalid action")
@@ -30,7 +38,7 @@ func (b *actionCollector) handleMessage(from chain.ValidatorID, message protocol
 // selectActions returns what the block will hold.
 func (b *actionCollector) selectActions() chain.Actions {
 	actions := b.actions
-	actions.Reports = b.aggregateReports()
+	actions.Reports, actions.HopReports = b.aggregateReports(), b.aggregateHopReports()
 	if actions.Change != nil {
 		// The change was checked alone, and a withdrawal or an epoch boundary in this block can still invalidate it.
 		if _, err := b.directory.Apply(b.config.Scheme, b.config.Genesis, b.height, uint32(b.number), actions); err != nil {
@@ -40,36 +48,82 @@ func (b *actionCollector) selectActions() chain.Actions {
 	return actions
 }
 
-// aggregateReports returns verified reports that change the live set as all received ones would. Every validator
-// checks each distinct report, so it takes the heaviest ones and no more than it needs.
-func (b *actionCollector) aggregateReports() (reports []chain.LivenessReport) {
-	sets := make(map[chain.Bitmap]*signatureSet)
-	var unverified []chain.LivenessReport
-	for _, id := range slices.Sorted(maps.Keys(b.reports)) {
-		report := b.reports[id]
+// groupReports returns one unsigned report for each distinct set in table, the heaviest first, and their signatures.
+func (b *actionCollector) groupReports(table reportTable) (groups []chain.LivenessReport, sets map[chain.Bitmap]*signatureSet) {
+	sets = make(map[chain.Bitmap]*signatureSet)
+	for _, id := range slices.Sorted(maps.Keys(table)) {
+		report := table[id]
 		if sets[report.Suspects] == nil {
 			sets[report.Suspects] = new(signatureSet)
-			unverified = append(unverified, chain.LivenessReport{Suspects: report.Suspects})
+			groups = append(groups, chain.LivenessReport{Suspects: report.Suspects})
 		}
 		sets[report.Suspects].add(b.roster, id, report.Signature)
 	}
-	for index := range unverified {
-		unverified[index].Signers = sets[unverified[index].Suspects].signers
+	for index := range groups {
+		groups[index].Signers = sets[groups[index].Suspects].signers
 	}
-	slices.SortStableFunc(unverified, func(a, b chain.LivenessReport) int {
+	slices.SortStableFunc(groups, func(a, b chain.LivenessReport) int {
 		return cmp.Compare(sets[b.Suspects].stake, sets[a.Suspects].stake)
 	})
-	expected := b.directory.ComputeLive(unverified)
-	for _, report := range unverified {
-		if len(reports) == chain.MaxReportGroups || b.directory.ComputeLive(reports) == expected {
+	return groups, sets
+}
+
+// appendVerified appends the report of suspects by the members of set whose signatures of message are valid.
+func (b *actionCollector) appendVerified(reports []chain.LivenessReport, suspects chain.Bitmap, set *signatureSet, message []byte) []chain.LivenessReport {
+	signature, _ := set.verify(b.scope, message)
+	// Valid signatures have an invalid aggregate if their keys sum to the identity, which faulty members can arrange.
+	if len(reports) == chain.MaxReportGroups || !b.roster.VerifyAggregate(b.config.Scheme, set.signers, message, signature) {
+		return reports
+	}
+	return append(reports, chain.LivenessReport{Suspects: suspects, Signers: set.signers, Signature: signature})
+}
+
+// aggregateReports returns verified reports that change the live set as all received ones would. Every validator
+// checks each distinct report, so it takes the heaviest ones and no more than it needs.
+func (b *actionCollector) aggregateReports() (reports []chain.LivenessReport) {
+	groups, sets := b.groupReports(b.reports)
+	expected := b.directory.ComputeLive(groups)
+	for _, group := range groups {
+		if b.directory.ComputeLive(reports) == expected {
 			break
 		}
-		set, message := sets[report.Suspects], chain.BuildReportSignBytes(b.chainID, b.height, uint32(b.number), report.Suspects)
-		report.Signature, _ = set.verify(b.scope, message)
-		// Valid signatures have an invalid aggregate if their keys sum to the identity, which faulty members can arrange.
-		if report.Signers = set.signers; b.roster.VerifyAggregate(b.config.Scheme, report.Signers, message, report.Signature) {
-			reports = append(reports, report)
-		}
+		message := chain.BuildReportSignBytes(b.chainID, b.height, uint32(b.number), group.Suspects)
+		reports = b.appendVerified(reports, group.Suspects, sets[group.Suspects], message)
 	}
 	return reports
+}
+
+// aggregateHopReports returns the verified hop reports that change the directory.
+func (b *actionCollector) aggregateHopReports() (reports []chain.HopReport) {
+	maps.DeleteFunc(b.hopReports, func(id chain.ValidatorID, report *protocol.Report) bool {
+		return b.roster.Format < chain.Format5 || b.roster.SelectNextHops(id, report.Suspects) == b.directory.GetLossyHops(id)
+	})
+	groups, sets := b.groupReports(b.hopReports)
+	for _, group := range groups {
+		message := chain.BuildHopReportSignBytes(b.chainID, b.height, uint32(b.number), group.Suspects)
+		reports = b.appendVerified(reports, group.Suspects, sets[group.Suspects], message)
+	}
+	return reports
+}
+
+// SetLossyHops sets the next hops to which this validator's mix loses packets.
+func (r *Replica) SetLossyHops(now time.Time, hops chain.Bitmap) {
+	r.setTime(now)
+	r.peers.lossyHops = &hops
+	r.emit(suspectsChanged)
+	r.clock.wakeAt(now)
+}
+
+// sendHopReport tells the proposer this validator's lossy hops, unless the directory or the proposer has them.
+func (s *handoffSender) sendHopReport() {
+	if s.peers.lossyHops == nil {
+		return
+	}
+	hops := s.roster.SelectNextHops(s.self, *s.peers.lossyHops)
+	if hops == *cmp.Or(s.sentHopReport, new(s.directory.GetLossyHops(s.self))) {
+		return
+	}
+	s.sentHopReport = &hops
+	signature := s.config.Signer.Sign(chain.BuildHopReportSignBytes(s.chainID, s.height, uint32(s.number), hops))
+	s.outbox.send(s.proposerID, PriorityVote, &protocol.Report{Position: s.position, Suspects: hops, Signature: signature, IsHopReport: true})
 }

@@ -8,8 +8,6 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/lab/knownissue"
-	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
-	"github.com/bilvana/mixledger/internal/node"
 	"github.com/bilvana/mixledger/internal/transport/udp"
 )
 
@@ -27,29 +25,6 @@ func TestKnownIssueMinorityAndOneFailedPathExcludeAnHonestEntry(t *testing.T) {
 			if n.sleepUntilSlot(1); slices.Contains(n.listExcluded(), entryIndex) {
 				violation = fmt.Errorf("the entry is excluded after %d slots", slot+1)
 			}
-		}
-		knownissue.ExpectFailure(t, violation)
-	})
-}
-
-func TestKnownIssueDroppingMixStaysInUse(t *testing.T) {
-	t.Parallel()
-	const minOnionSize = message.InnerPacketSize
-	Run(t, 9, func(t *testing.T, n *Network) {
-		dropOnions := func(isInbound bool, datagram udp.Datagram) (time.Duration, bool) {
-			return 0, isInbound && len(datagram.Data) >= minOnionSize && datagram.Address == n.getAddress(0)
-		}
-		setActive := n.setLinkFaults(map[int]linkFault{middleIndex: dropOnions})
-		phones := n.openPhones(60)
-		setActive(true)
-		n.sleepUntilSlot(12)
-		row := node.ReportRow{Label: "Droppers", Value: n.Genesis.Members[middleIndex].Name, Warning: true}
-		if status := n.GetStatus(0); !slices.Contains(status.ListReportRows(), row) {
-			t.Errorf("entry 0 reports %v, expected the row %v", status.ListReportRows(), row)
-		}
-		var violation error
-		if result := n.measurePayments(phones, 4); result.lostSlotShare > 0 {
-			violation = fmt.Errorf("payments still lose slots: %v", result)
 		}
 		knownissue.ExpectFailure(t, violation)
 	})
@@ -92,14 +67,4 @@ func (n *Network) findLostSlots(faults map[int]linkFault) error {
 		return fmt.Errorf("the phones lose %v slots, and the excluded members are %v", lostCounts, n.listExcluded())
 	}
 	return nil
-}
-
-// The two middles and the two exits each hold two sevenths of the stake, too little to exclude a member.
-func TestKnownIssueMixWithoutALinkToAnAdjacentLayerStaysInUse(t *testing.T) {
-	t.Parallel()
-	for index, peerLayer := range map[int]int{middleIndex: chain.LayerExit, exitIndex: chain.LayerMiddle} {
-		Run(t, 7, func(t *testing.T, n *Network) {
-			knownissue.ExpectFailure(t, n.findLostSlots(map[int]linkFault{index: createLayerLoss(n, peerLayer)}))
-		})
-	}
 }

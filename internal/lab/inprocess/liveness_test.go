@@ -116,7 +116,7 @@ func TestTenthOfTheValidatorsSickIsExcludedInThreeSlotsAndReturns(t *testing.T) 
 }
 
 // The faulty mixes lose the datagrams that are large enough for an onion or a reply, on the links to one layer.
-func TestTenthOfTheMixesDroppingPayloadIsReportedAfterTenSlots(t *testing.T) {
+func TestTenthOfTheMixesDroppingPayloadCostsNoPaymentAfterTenSlots(t *testing.T) {
 	const minOnionSize = message.InnerPacketSize
 	for _, dropsReplies := range []bool{false, true} {
 		if dropsReplies && !*runsAllFaults {
@@ -139,9 +139,8 @@ func TestTenthOfTheMixesDroppingPayloadIsReportedAfterTenSlots(t *testing.T) {
 				phones := n.openPhones(AccountCount)
 				setActive(true)
 				n.sleepUntilSlot(8) // The measurement starts a slot later, and its first packets belong to the tenth.
-				// One middle and one exit of ten lose 19% of the packets.
-				if result := n.measurePayments(phones, 4); result.lostSlotShare > 0.35 {
-					t.Errorf("the result is %v, expected a lostSlotShare of at most 0.35", result)
+				if result := n.measurePayments(phones, 4); result.lostSlotShare > 0 {
+					t.Errorf("the result is %v, expected no lost slot", result)
 				}
 				if excluded := n.listExcluded(); excluded != nil {
 					t.Errorf("validators %v are excluded, expected none", excluded)

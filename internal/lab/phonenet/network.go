@@ -143,6 +143,7 @@ type Network struct {
 	// Unless LateCommitPeriod is 0, one block in so many is committed after its slot's frames.
 	LateCommitPeriod uint64
 	isStopped        bool
+	sendsProbes      bool
 	// SlotError is added to Header.Slot of each block.
 	SlotError uint64
 	// Datagrams between phones and entries are held until StalledUntil.
@@ -282,7 +283,7 @@ func (n *Network) startValidator(id chain.ValidatorID) {
 		})
 	}
 	validator.Mixer = mix.New(mix.Config{
-		Genesis: genesis, Clock: clock, UplinkBitsPerSecond: 20e6,
+		Genesis: genesis, Clock: clock, UplinkBitsPerSecond: 20e6, SendsProbes: n.sendsProbes,
 		Answer: func(encoded [][]byte) [][]byte { return n.answerRequests(validator, encoded) },
 		Scheme: n.Chain.Scheme, Signer: n.Chain.GetValidator(genesis.Members[id].Name).VoteKey,
 		SendAt: sendAt, SendBundle: func(to chain.ValidatorID, _ bool, data []byte) { sendAt(time.Now(), to, data) },
@@ -300,6 +301,15 @@ func (n *Network) startValidator(id chain.ValidatorID) {
 	n.RestartServer(id)
 	n.Update(func() { n.publishState(id) })
 	go validator.Mixer.Run()
+}
+
+// StartProbes replaces the mixers with ones that send probes and report their lossy hops. Call it before the first slot ends.
+func (n *Network) StartProbes() {
+	n.Update(func() { n.sendsProbes = true })
+	for id, validator := range n.Validators {
+		validator.Mixer.Stop()
+		n.startValidator(chain.ValidatorID(id))
+	}
 }
 
 // RestartServer gives validator id a phone link server without sessions.
@@ -450,6 +460,11 @@ func (n *Network) commitBlock() {
 	var round uint32
 	if n.Actions.Change != nil && n.Actions.Change.Change.RestartHeight > 0 {
 		round = chain.RestartRound
+	}
+	for id := range directory.Live.All() {
+		if hops := n.Validators[id].Mixer.GetProbeVerdict().LossyHops; hops != nil && *hops != directory.GetLossyHops(id) {
+			n.Actions.HopReports = append(n.Actions.HopReports, n.Chain.ReportHops(n.t, id, *hops))
+		}
 	}
 	next, applyErr := directory.Apply(n.Chain.Scheme, genesis, header.Height, round, n.Actions)
 	if err := errors.Join(err, applyErr); err != nil {

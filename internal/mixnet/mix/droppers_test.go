@@ -64,25 +64,3 @@ func TestRecoveredMixOnASlowLinkReturns(t *testing.T) {
 		})
 	}
 }
-
-// Three of nine exits are droppers when a block removes others. Every exit loses its probes.
-func TestDroppersStayWithinAThirdOfAShrunkLayer(t *testing.T) {
-	roster := chaintest.NewNetwork(t, 27, chain.GetDefaultParameters("")).Directory.Roster
-	for exitCount, expectedCount := range map[int]int{9: 3, 6: 2, 3: 1, 2: 0} {
-		var scores dropScores
-		for range dropperScore + 1 {
-			scores.updateDroppers(roster, chain.LayerExit)
-			for _, id := range roster.Layer(chain.LayerExit) {
-				scores.byID.Get(id).recordOutcome(false)
-			}
-		}
-		shrunk, err := chain.NewRoster(1, roster.Members[:exitCount*chain.LayerCount], roster.Protocol)
-		if err != nil {
-			t.Fatal(err)
-		}
-		scores.updateDroppers(shrunk, chain.LayerExit)
-		if count := scores.droppers.Count(); count != expectedCount {
-			t.Errorf("%d of %d exits are droppers, expected %d", count, exitCount, expectedCount)
-		}
-	}
-}

@@ -18,7 +18,7 @@ import (
 // leave.
 func (n *testNetwork) listAvoided(faulty chain.Bitmap) (avoided chain.Bitmap) {
 	for id := range n.Directory.Live.All() {
-		if n.getMixer(id).IsLosingProbes() {
+		if n.getMixer(id).GetProbeVerdict().IsLosingProbes {
 			avoided.Set(id)
 		}
 		if !faulty.Has(id) {
@@ -75,27 +75,14 @@ func TestFaultyMiddlesFrameNoMix(t *testing.T) {
 	}
 }
 
-// Nine of ten exits drop the packets of half of the middles, which the entries cannot tell from droppers.
-func TestFaultyExitsFrameAtMostAThirdOfTheMiddles(t *testing.T) {
+// Nine of ten exits drop the packets of half of the middles, which report them before the entries blame those middles.
+func TestFaultyExitsFrameNoMiddle(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, faulty := startProbingNetwork(t, 30), chaintest.NewBitmap(5, 8, 11, 14, 17, 20, 23, 26, 29)
 		network.blockMessages(func(sent sentMessage) bool {
 			return isBatchedPacket(sent) && faulty.Has(sent.to) && sent.from < 15
 		})
-		maxCount := 0
-		for range 20 {
-			network.runSlots(1)
-			for _, id := range network.Directory.Roster.Layer(chain.LayerEntry) {
-				statistics := network.getMixer(id).GetStatistics()
-				maxCount = max(maxCount, len(statistics.Droppers))
-				if statistics.IsLosingProbes {
-					t.Fatalf("the honest entry %d tells its phones to leave", id)
-				}
-			}
-		}
-		if maxCount != 3 {
-			t.Fatalf("an entry names up to %d of 10 middles, expected 3", maxCount)
-		}
+		network.runUnframedSlots(20, faulty)
 	})
 }
 
@@ -195,14 +182,6 @@ func TestEarlyBundlesCannotEndTheWaitForHonestOnes(t *testing.T) {
 						lostCount++
 					}
 					framed = framed.Union(network.listAvoided(faulty).Subtract(faulty))
-					for _, id := range roster.Layer(chain.LayerEntry) {
-						if droppers := network.getMixer(id).GetStatistics().Droppers; len(droppers) > 3 {
-							t.Fatalf("entry %d names the middles %v, expected at most 3", id, droppers)
-						}
-					}
-				}
-				if name == "nine_exits" { // Entries lose nine tenths of their probes through every middle.
-					framed = framed.Subtract(roster.GetLayerSet(chain.LayerMiddle))
 				}
 				if lostCount > 0 || framed.Count() > 0 {
 					t.Fatalf("an honest path lost %d of 12 replies, and the honest mixes %v are avoided",

@@ -225,7 +225,13 @@ func (n *testNetwork) buildChainState(id chain.ValidatorID) *ChainState {
 }
 
 func (n *testNetwork) commitBlock() {
-	n.Commit(n.t, chain.Actions{})
+	var actions chain.Actions
+	for id := range n.Directory.Live.All() {
+		if hops := n.getMixer(id).GetProbeVerdict().LossyHops; hops != nil && *hops != n.Directory.GetLossyHops(id) {
+			actions.HopReports = append(actions.HopReports, n.ReportHops(n.t, id, *hops))
+		}
+	}
+	n.Commit(n.t, actions)
 	for id := range n.Directory.Live.All() {
 		n.getMixer(id).SetChainState(n.buildChainState(id))
 	}

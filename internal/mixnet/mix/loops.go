@@ -25,7 +25,7 @@ type LoopStatistics struct {
 	Late uint64 `json:"late"`
 	Lost uint64 `json:"lost"`
 	// FailureRatio is the late and lost share of the loops and probes of the last six slots. It leaves out those
-	// through a suspect, so it shows losses that nothing explains.
+	// through a suspect or a reported link, so it shows losses that nothing explains.
 	FailureRatio float64 `json:"failure_ratio"`
 }
 
@@ -35,7 +35,7 @@ type outcomeCounts struct {
 	totalCount, failedCount int
 }
 
-// recordOutcome counts a loop or probe without a suspect on its path.
+// recordOutcome counts a loop or probe without a suspect or a reported link on its path.
 func (l *loopMonitor) recordOutcome(isAnswered bool) {
 	counts := &l.outcomes[l.currentSlot%lossWindowSlots]
 	if counts.slot != l.currentSlot {
@@ -144,7 +144,7 @@ func (l *loopMonitor) finishLoop(at time.Time, loop *pendingLoop, reply []byte) 
 	} else if isLate {
 		statistics.Late++
 	}
-	if !loop.hadSuspect && !slices.ContainsFunc(loop.path[:], l.suspects.Has) {
+	if !loop.hadSuspect && !slices.ContainsFunc(loop.path[:], l.suspects.Has) && !l.hasReportedLink(probePath{l.state.Self, loop.path[0], loop.path[1]}) {
 		l.recordOutcome(isAuthentic && !isLate)
 	}
 }

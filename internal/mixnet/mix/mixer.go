@@ -57,8 +57,8 @@ type Config struct {
 	SendBundle func(to chain.ValidatorID, hasParity bool, message []byte)
 	// Links, if not nil, shortens the wait for a silent mix and lengthens that for a distant one.
 	Links Links
-	// OnSelfTestChange, if not nil, follows a change of IsLosingProbes.
-	OnSelfTestChange func()
+	// OnProbeVerdictChange, if not nil, follows a change of GetProbeVerdict.
+	OnProbeVerdictChange func()
 	// UsedSlots is the last result of GetUsedSlots in the previous process. OnUsedSlotsChange, if not nil, follows a change.
 	UsedSlots         UsedSlots
 	OnUsedSlotsChange func()
@@ -118,7 +118,7 @@ func New(config Config) *Mixer {
 		m.certifiers[phase] = &certifier{core: shared, phase: phase, handleOwnMessage: m.HandleMessage}
 	}
 	m.loops = &loopMonitor{core: shared, pending: make(map[*pendingLoop]struct{})}
-	m.prober = &prober{core: shared, loops: m.loops}
+	m.prober = &prober{core: shared, loops: m.loops, hops: hopMonitor{core: shared}}
 	m.batcher = &batcher{core: shared, prober: m.prober}
 	m.entry = &entry{core: shared, batcher: m.batcher, phones: make(map[Phone]*phoneState)}
 	m.middle = &middle{core: shared, batcher: m.batcher}

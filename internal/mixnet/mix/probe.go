@@ -18,6 +18,8 @@ const (
 	// Probes leave a probeLeadDivisor-th of a slot before the first boundary. Each is in a random cohort.
 	probeLeadDivisor = 10
 	probeMarkerSize  = 16
+	// An exit gives a probe to one in transitProbeSlots entries, and at least to minTransitProbeCount.
+	transitProbeSlots, minTransitProbeCount = 5, 3
 	// An entry that has lost all probes of a slot runs a self-test: one probe through each middle, each with another
 	// exit. The paths are disjoint, so only as many faulty mixes as a layer has can fail it. After maxFailedSelfTests in
 	// a row the entry tells its phones to leave.
@@ -35,7 +37,11 @@ type probeOutcome uint8
 const (
 	probePending probeOutcome = iota
 	probeAnswered
-	probeLost
+	// The next hop's bundle held a reply that is not authentic, held none, or missed the batch.
+	probeSpoiled
+	probeOmitted
+	probeLate
+	// probeRefused says nothing about the path.
 	probeRefused
 )
 
@@ -53,16 +59,24 @@ type probe struct {
 	outcome    probeOutcome
 }
 
+// ProbeVerdict is what this validator's probes have shown.
+type ProbeVerdict struct {
+	// IsLosingProbes is that of Statistics.
+	IsLosingProbes bool
+	// LossyHops is Statistics.Droppers, or nil before the first evaluation. It is replaced, never modified.
+	LossyHops *chain.Bitmap
+}
+
 // prober sends this validator's probes and evaluates them.
 type prober struct {
 	*core
-	loops          *loopMonitor
-	isLosingProbes bool // guarded by core.mutex
+	loops   *loopMonitor
+	verdict ProbeVerdict // guarded by core.mutex
 
 	pending  []*probe
 	byMarker map[[probeMarkerSize]byte]*probe
 	sentSlot uint64
-	scores   dropScores
+	hops     hopMonitor
 	// hasLostAll means that no probe of the last evaluation was answered.
 	hasLostAll          bool
 	failedSelfTestCount int
@@ -89,7 +103,7 @@ func (r *prober) advanceProbes(now time.Time) time.Time {
 	}
 	finished := r.takeFinishedProbes()
 	r.evaluateOwnLosses(finished, usable)
-	r.evaluateNextHops(finished, usable)
+	lossyHops := r.hops.evaluateProbes(finished, usable)
 	r.byMarker = make(map[[probeMarkerSize]byte]*probe)
 	var planned []*probe
 	if len(r.state.Keys) > 0 && usable.Has(r.state.Self) && r.config.Clock.IsSynchronized() {
@@ -101,8 +115,7 @@ func (r *prober) advanceProbes(now time.Time) time.Time {
 	if len(planned) == 0 { // No answer could end a failed self-test.
 		r.hasLostAll, r.failedSelfTestCount = false, 0
 	}
-	r.statistics.IsLosingProbes = r.failedSelfTestCount >= maxFailedSelfTests
-	r.publishSelfTest()
+	r.publishVerdict(r.failedSelfTestCount >= maxFailedSelfTests, lossyHops)
 	return time.Time{}
 }
 
@@ -138,35 +151,23 @@ func (r *prober) evaluateOwnLosses(finished []*probe, usable chain.Bitmap) {
 		r.hasLostAll = true
 	}
 	for _, p := range finished {
-		r.loops.recordOutcome(p.isAnswered())
+		if !r.hasReportedLink(p.path) {
+			r.loops.recordOutcome(p.isAnswered())
+		}
 	}
 }
 
-// evaluateNextHops updates the scores.
-func (r *prober) evaluateNextHops(finished []*probe, usable chain.Bitmap) {
-	scores, layer := &r.scores, r.getLayer(r.state.Self)
-	if layer != chain.LayerEntry && layer != chain.LayerMiddle {
-		*scores, r.statistics.Droppers = dropScores{}, nil
-		return
-	}
-	// If every probe is lost, the cause is this validator or the whole network.
-	hasAnswer := slices.ContainsFunc(finished, (*probe).isAnswered)
-	// The failure of another hop explains a loss. That of the next hop does not, since it can claim one at any time.
-	accountable := usable.Union(r.getRoster().GetLayerSet(layer + 1))
-	for _, p := range finished {
-		if hasAnswer && p.isWithin(accountable) {
-			scores.byID.Get(p.path[layer]).recordOutcome(p.isAnswered())
-		}
-	}
-	scores.updateDroppers(r.getRoster(), layer+1)
-	r.statistics.Droppers = slices.Collect(scores.droppers.All())
+// hasReportedLink reports whether the chain holds a report of a link between neighbours in path, in either direction.
+func (c *core) hasReportedLink(path probePath) bool {
+	isReported := func(from, to chain.ValidatorID) bool { return new(c.state.Directory.GetLossyHops(from)).Has(to) }
+	return isReported(path[0], path[1]) || isReported(path[1], path[2]) || isReported(path[2], path[1]) || isReported(path[1], path[0])
 }
 
 // planProbes returns the probes of slot, with their paths.
 func (r *prober) planProbes(tested, usable chain.Bitmap, slot uint64) (probes []*probe) {
 	planTargets := func(layer int) []chain.ValidatorID {
 		hops := listShuffled(r.getRoster().GetLayerSet(layer).Intersect(tested), r.random.Rand)
-		return r.scores.planTargets(hops, slot)
+		return r.hops.planTargets(hops, slot)
 	}
 	listLayer := func(layer int) []chain.ValidatorID {
 		return listShuffled(r.getRoster().GetLayerSet(layer).Intersect(usable), r.random.Rand)
@@ -177,12 +178,17 @@ func (r *prober) planProbes(tested, usable chain.Bitmap, slot uint64) (probes []
 	}
 	switch r.getLayer(self) {
 	case chain.LayerEntry:
-		isSelfTest := r.hasLostAll
-		if !isSelfTest {
-			middles = planTargets(chain.LayerMiddle)
+		if r.hasLostAll {
+			for index, middle := range middles {
+				probes = append(probes, &probe{path: probePath{self, middle, exits[index%len(exits)]}, isSelfTest: true})
+			}
+			break
 		}
-		for index, middle := range middles {
-			probes = append(probes, &probe{path: probePath{self, middle, exits[index%len(exits)]}, isSelfTest: isSelfTest})
+		for index, middle := range planTargets(chain.LayerMiddle) {
+			reported := r.state.Directory.GetLossyHops(middle)
+			if linked := slices.DeleteFunc(slices.Clone(exits), reported.Has); len(linked) > 0 {
+				probes = append(probes, &probe{path: probePath{self, middle, linked[index%len(linked)]}})
+			}
 		}
 	case chain.LayerMiddle:
 		for _, exit := range planTargets(chain.LayerExit) {
@@ -190,7 +196,7 @@ func (r *prober) planProbes(tested, usable chain.Bitmap, slot uint64) (probes []
 		}
 	case chain.LayerExit:
 		entries := listLayer(chain.LayerEntry)
-		for index, entry := range entries[:getScreeningCount(len(entries))] {
+		for index, entry := range entries[:min(len(entries), max(minTransitProbeCount, len(entries)/transitProbeSlots))] {
 			probes = append(probes, &probe{path: probePath{entry, middles[index%len(middles)], self}})
 		}
 	}
@@ -237,7 +243,7 @@ func (r *prober) sendProbe(now time.Time, slot uint64, p *probe) {
 }
 
 // releaseProbes ends the probes among the circuits of a batch, and returns the others.
-func (c *core) releaseProbes(now time.Time, circuits []*circuit) []*circuit {
+func (c *core) releaseProbes(now time.Time, batch *replyBatch, circuits []*circuit) []*circuit {
 	return slices.DeleteFunc(circuits, func(upstream *circuit) bool {
 		if upstream.probe == nil && !upstream.isRelayedProbe {
 			return false
@@ -246,10 +252,15 @@ func (c *core) releaseProbes(now time.Time, circuits []*circuit) []*circuit {
 		if reply == nil || bytes.Equal(reply, refusedReply) { // The next hop must not be able to fake a refusal.
 			reply = missingReply
 		}
-		if upstream.probe != nil {
-			upstream.probe.finish(reply)
-		} else {
+		switch {
+		case upstream.probe == nil:
 			c.sendReplyAt(now, upstream, reply)
+		case upstream.reply != nil:
+			upstream.probe.finish(reply)
+		case batch.complete.Has(upstream.nextKey.next):
+			upstream.probe.outcome = probeOmitted
+		default:
+			upstream.probe.outcome = probeLate
 		}
 		return true
 	})
@@ -257,7 +268,7 @@ func (c *core) releaseProbes(now time.Time, circuits []*circuit) []*circuit {
 
 func (p *probe) finish(reply []byte) {
 	open := p.replyKeys.Open
-	if p.path[0] == p.path[1] {
+	if p.isFromMiddle() {
 		open = p.replyKeys.OpenInner
 	}
 	switch _, isAuthentic := open(reply); {
@@ -266,23 +277,24 @@ func (p *probe) finish(reply []byte) {
 	case bytes.Equal(reply, refusedReply):
 		p.outcome = probeRefused
 	default:
-		p.outcome = probeLost
+		p.outcome = probeSpoiled
 	}
 }
 
-// IsLosingProbes returns Statistics.IsLosingProbes as of the last call of Config.OnSelfTestChange.
-func (m *Mixer) IsLosingProbes() bool {
+// GetProbeVerdict returns the verdict as of the last call of Config.OnProbeVerdictChange.
+func (m *Mixer) GetProbeVerdict() ProbeVerdict {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.prober.isLosingProbes
+	return m.prober.verdict
 }
 
-func (r *prober) publishSelfTest() {
+func (r *prober) publishVerdict(isLosingProbes bool, lossyHops chain.Bitmap) {
+	r.statistics.IsLosingProbes, r.statistics.Droppers = isLosingProbes, slices.Collect(lossyHops.All())
 	r.mutex.Lock()
-	hasChanged := r.isLosingProbes != r.statistics.IsLosingProbes
-	r.isLosingProbes = r.statistics.IsLosingProbes
+	hasChanged := r.verdict.IsLosingProbes != isLosingProbes || r.verdict.LossyHops == nil || *r.verdict.LossyHops != lossyHops
+	r.verdict = ProbeVerdict{isLosingProbes, &lossyHops}
 	r.mutex.Unlock()
-	if hasChanged && r.config.OnSelfTestChange != nil {
-		r.config.OnSelfTestChange()
+	if hasChanged && r.config.OnProbeVerdictChange != nil {
+		r.config.OnProbeVerdictChange()
 	}
 }

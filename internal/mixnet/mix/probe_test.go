@@ -71,7 +71,8 @@ func (n *testNetwork) runRequestSlot(phones []*testPhone) int {
 	label := onion.Label{Slot: uint32(n.Genesis.GetSlot(time.Now()) + 1), IsBatched: true}
 	var keys []*onion.ReplyKeys
 	for _, phone := range phones {
-		envelope, err := onion.NewEnvelope(source.DrawRoute(&view, label), source)
+		middle, exit := new(route.ExitSelector).SelectPath(&view, phone.entry, source.Rand)
+		envelope, err := onion.NewEnvelope(source.DrawDelays(&view, label, middle, exit), source)
 		if err != nil {
 			n.t.Fatal(err)
 		}

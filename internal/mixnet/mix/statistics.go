@@ -49,7 +49,7 @@ type Statistics struct {
 	QueueDepth          int    `json:"queue_depth"` // packets held at the start of the slot
 	// QuietHourPhones is an entry's number of phones in the quietest hour of the last day.
 	QuietHourPhones int `json:"quiet_hour_phones,omitempty"`
-	// Droppers lose this mix's probes.
+	// Droppers are the next hops that this mix reports, since they lose its probes.
 	Droppers []chain.ValidatorID `json:"bypassed_mixes,omitempty"`
 	// IsLosingProbes means that this entry loses its probes on all paths, and tells its phones to leave.
 	IsLosingProbes bool `json:"losing_probes,omitempty"`

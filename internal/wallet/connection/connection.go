@@ -300,7 +300,7 @@ func (c *Connection) handleTransport(now time.Time, data []byte) bool {
 		source.unacknowledgedCount, c.hasUnprovenSession = 0, false
 		c.workingSince = cmp.Or(c.workingSince, now)
 		c.acknowledgedCount.Add(1)
-		c.recordArrival(event)
+		c.recordArrival(source, event)
 		c.reportAcknowledgement(event.Acknowledged)
 	}
 	if event.Frame != nil && c.handleFrame(now, source, event.Frame) != nil {

@@ -16,7 +16,8 @@ const (
 	// directoryTimeoutSlots bounds the wait for one object without which the phone cannot route or verify.
 	directoryTimeoutSlots = 6
 	// maxRefusedSlots in a row, in which the entry says that it forwarded nothing of the phone, make the phone leave.
-	maxRefusedSlots = 3
+	// So do that many within refusalWindowSlots, if the entry has also said that those packets arrived in time.
+	maxRefusedSlots, refusalWindowSlots = 3, 30
 	// A link that loses only large datagrams is tried over the fallback for fallbackTrialSlots, at most once in
 	// fallbackRetrySlots.
 	fallbackTrialSlots, fallbackRetrySlots = 2, 10
@@ -32,9 +33,11 @@ type entryRecord struct {
 	// gapAt is when the entry last skipped a height.
 	gapAt time.Time
 	// missingHeight is that height, if it was the only one. previousGapAt replaces gapAt if its header was only overtaken.
-	missingHeight  uint64
-	previousGapAt  time.Time
-	refusedCount   int
+	missingHeight uint64
+	previousGapAt time.Time
+	refusedCount  int
+	// droppedSlots holds the recent slots whose packets arrived in time and were not forwarded.
+	droppedSlots   []uint64
 	lostProbeCount int
 	// lossScore counts only replies, while lostProbeCount also counts probes that lacked a header.
 	lossScore int
@@ -69,6 +72,8 @@ type deliveryState struct {
 	regularAt time.Time
 	// beaconAt is when the entry last sent a beacon, new or not, as it does once per slot.
 	beaconAt time.Time
+	// punctualSlot is that of the last payload packet that the entry acknowledged before its boundary.
+	punctualSlot uint64
 	// leadSpread is that of the last beacon.
 	leadSpread uint8
 	// resumedAt is when the entry was last heard after a silence that exceeded the time between two beacons.
@@ -139,6 +144,10 @@ func (c *Connection) recordSlotFrame(now time.Time, source *session, tag uint8) 
 		c.schedule.lastSendTime.Add(c.getCohortOffset()).Before(c.schedule.lastBoundaryAt) {
 		// The packet left before its boundary, the entry has acknowledged it, and the chain works.
 		source.refusedCount++
+		if slot := c.schedule.lastSlot; source.punctualSlot == slot {
+			isStale := func(dropped uint64) bool { return dropped+refusalWindowSlots <= slot || dropped >= slot }
+			source.droppedSlots = append(slices.DeleteFunc(source.droppedSlots, isStale), slot)
+		}
 	}
 	c.checkForMissedSlot(now, source, tag)
 }
@@ -327,8 +336,8 @@ func (c *Connection) assessDelivery(now time.Time) {
 		return
 	}
 	c.skipUnavailableTarget(now)
-	if current.losesProbes() || current.refusedCount >= maxRefusedSlots {
-		current.lostProbeCount, current.lossScore, current.refusedCount = 0, 0, 0
+	if current.losesProbes() || max(current.refusedCount, len(current.droppedSlots)) >= maxRefusedSlots {
+		current.lostProbeCount, current.lossScore, current.refusedCount, current.droppedSlots = 0, 0, 0, nil
 		c.avoidCurrentEntry(now)
 	}
 	if !c.checkDirectoryTimeout(now) && !c.losesFrames(now) {

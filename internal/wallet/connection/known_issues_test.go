@@ -41,14 +41,6 @@ func (p *testPhone) watchAvoidance(slotCount int, applyFault func(second int)) e
 	return nil
 }
 
-// Five of six middles are less than a third of the 16 validators.
-func TestKnownIssueMostOfALayerMovesAPhoneOffItsEntry(t *testing.T) {
-	runWithFaultyThird(t, func(n *testNetwork) {
-		n.dropPackets(4, 5, 6, 7, 8)
-		knownissue.ExpectFailure(n.t, n.startSeededPhone(lossless, 0).watchAvoidance(maxCensoredSlots, func(int) {}))
-	})
-}
-
 func TestKnownIssueFrequentOutagesMoveAPoissonPhoneOffItsEntry(t *testing.T) {
 	runNetwork(t, 3, usePoisson, func(n *testNetwork) {
 		phone := n.startSeededPhone(lossless, 1)

@@ -283,11 +283,13 @@ func (c *Connection) newUplink(kind message.UplinkKind) message.Uplink {
 }
 
 // recordArrival notes that the entry has acknowledged a frame.
-func (c *Connection) recordArrival(event phonelink.Event) {
+func (c *Connection) recordArrival(source *session, event phonelink.Event) {
 	if last := c.schedule.last; last != nil && &last.frame[0] == &event.Acknowledged[0] {
 		c.schedule.last = nil
 		if event.ArrivedAt.Add(last.cohort.GetOffset(c.genesis.Parameters.BlockInterval)).After(c.genesis.GetSlotStart(last.slot)) {
 			c.usage.LateFrames++
+		} else {
+			source.punctualSlot = last.slot
 		}
 	}
 }

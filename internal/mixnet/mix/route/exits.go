@@ -51,6 +51,27 @@ func (s *ExitSelector) SelectExit(view *chain.View, random *rand.Rand) chain.Val
 	return s.exit
 }
 
+// SelectPath returns the middle and the exit of a packet from entry. The pair is uniform among those without a cut link, or
+// among all if there is none. An exit that is kept stays while it has such a path.
+func (s *ExitSelector) SelectPath(view *chain.View, entry chain.ValidatorID, random *rand.Rand) (middle, exit chain.ValidatorID) {
+	var middles, exits chain.Bitmap
+	if view.CutLinks != "" {
+		middles = view.ListLinkedMiddles(entry)
+		exits = view.ListLinkedExits(middles)
+	}
+	if exits == (chain.Bitmap{}) {
+		return view.DrawMix(chain.LayerMiddle, random), s.SelectExit(view, random)
+	}
+	// To keep a fresh exit and draw only the middle again would let an exit that cuts most of its links select the middle.
+	for isKept := s.hasExit && exits.Has(s.exit); ; {
+		s.hasExit = isKept
+		middle, exit = view.DrawMix(chain.LayerMiddle, random), s.SelectExit(view, random)
+		if cutPeers := view.CutLinks.ListCutPeers(middle); middles.Has(middle) && !cutPeers.Has(exit) {
+			return middle, exit
+		}
+	}
+}
+
 // DiscardExit makes SelectExit draw again.
 func (s *ExitSelector) DiscardExit() { s.hasExit = false }
 

@@ -2,6 +2,7 @@ package route
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"slices"
@@ -55,6 +56,9 @@ func (s *GuardSelector) SelectGuard(view *chain.View, number uint64) chain.Valid
 
 func (s *GuardSelector) findGuard(view *chain.View) chain.ValidatorID {
 	order, mixes := s.listOrder(view.Roster), view.ListMixes()
+	if view.CutLinks != "" { // One link suffices, or faulty middles could select the guard.
+		mixes = cmp.Or(view.ListLinkedExits(mixes.Intersect(view.Roster.GetLayerSet(chain.LayerMiddle))), mixes)
+	}
 	hasMix := slices.ContainsFunc(order, mixes.Has)
 	for _, id := range order {
 		if (mixes.Has(id) || !hasMix) && !slices.Contains(s.skipped, view.Roster.Members[id].LinkKey) {

@@ -1,0 +1,45 @@
+package inprocess
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
+	"github.com/bilvana/mixledger/internal/node"
+	"github.com/bilvana/mixledger/internal/transport/udp"
+)
+
+func TestDroppingMixLeavesTheRoutes(t *testing.T) {
+	t.Parallel()
+	const minOnionSize = message.InnerPacketSize
+	Run(t, 9, func(t *testing.T, n *Network) {
+		dropOnions := func(isInbound bool, datagram udp.Datagram) (time.Duration, bool) {
+			return 0, isInbound && len(datagram.Data) >= minOnionSize && datagram.Address == n.getAddress(0)
+		}
+		setActive := n.setLinkFaults(map[int]linkFault{middleIndex: dropOnions})
+		phones := n.openPhones(60)
+		setActive(true)
+		n.sleepUntilSlot(12)
+		row := node.ReportRow{Label: "Droppers", Value: n.Genesis.Members[middleIndex].Name, Warning: true}
+		if status := n.GetStatus(0); !slices.Contains(status.ListReportRows(), row) {
+			t.Errorf("entry 0 reports %v, expected the row %v", status.ListReportRows(), row)
+		}
+		if result := n.measurePayments(phones, 4); result.lostSlotShare > 0 {
+			t.Errorf("payments still lose slots: %v", result)
+		}
+	})
+}
+
+// The two middles and the two exits each hold two sevenths of the stake, too little to exclude a member.
+func TestMixWithoutALinkToAnAdjacentLayerLeavesTheRoutes(t *testing.T) {
+	t.Parallel()
+	for index, peerLayer := range map[int]int{middleIndex: chain.LayerExit, exitIndex: chain.LayerMiddle} {
+		Run(t, 7, func(t *testing.T, n *Network) {
+			if err := n.findLostSlots(map[int]linkFault{index: createLayerLoss(n, peerLayer)}); err != nil {
+				t.Errorf("validator %d has no link to layer %d: %v", index, peerLayer, err)
+			}
+		})
+	}
+}
