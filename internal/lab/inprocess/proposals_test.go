@@ -11,6 +11,7 @@ import (
 	"github.com/bilvana/mixledger/internal/chain/chaintest"
 	"github.com/bilvana/mixledger/internal/lab/devnet"
 	"github.com/bilvana/mixledger/internal/node"
+	"github.com/bilvana/mixledger/internal/transport/udp"
 )
 
 func TestApprovalsSurviveLostDisksAndAnUnrelatedChange(t *testing.T) {
@@ -121,5 +122,20 @@ func TestNetworkProposesToRemoveAStoppedMemberButNotOneThatOnlyCannotMix(t *test
 		}
 		n.ApproveProposal(1, 0, 1, 2, 3, 4)
 		n.WaitForProposalState(1, 1, chain.ProposalApplied)
+	})
+}
+
+func TestAuthorWithoutALinkToALiveMemberLeavesItsRemovalToAnotherValidator(t *testing.T) {
+	t.Parallel()
+	Run(t, 7, func(t *testing.T, n *Network) {
+		const authorIndex, removedIndex = 0, 6
+		number := n.OpenProposal(authorIndex, chain.Proposal{Remove: []string{n.Genesis.Members[removedIndex].Name}})
+		n.setLinkFaults(map[int]linkFault{removedIndex: func(_ bool, datagram udp.Datagram) (time.Duration, bool) {
+			return 0, datagram.Address == n.getAddress(authorIndex)
+		}})(true)
+		n.sleepUntilSlot(4)
+		n.ApproveProposal(number, 1, 2, 3, 4, 5)
+		n.WaitUntil("the author's refusal", func() bool { return strings.Contains(n.GetProposal(authorIndex, number).Problem, "cannot ask") })
+		n.WaitForProposalState(authorIndex, number, chain.ProposalApplied)
 	})
 }

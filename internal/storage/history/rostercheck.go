@@ -33,8 +33,7 @@ func (s *Service) CheckRoster(ctx context.Context, next *chain.Roster, scrubbedS
 	remaining := listCommonMembers(t.roster, next)
 	available := s.getAvailableMembers(t)
 	if stake := t.roster.SumStake(available); !t.roster.IsQuorum(stake) {
-		return fmt.Errorf("this validator reaches members with %d of %d stake, expected more than two-thirds; "+
-			"try again later, or submit the change to another validator", stake, t.roster.TotalStake())
+		return fmt.Errorf("this validator reaches members with %d of %d stake, expected more than two-thirds", stake, t.roster.TotalStake())
 	}
 	removed := available.Subtract(remaining)
 	if removed.Count() == 0 {
@@ -94,8 +93,8 @@ func (s *Service) checkRemoval(t *tip, start uint64, claimed claims, remaining, 
 			"of the history",
 			redundancy, getFirstHeight(start), getLastHeight(start), worstRedundancy, liarCount, minRedundancy)
 	case removed.Subtract(before.respondents).Count() > 0:
-		return fmt.Errorf("a validator that the change removes has not reported what it holds of blocks %d to %d; "+
-			"try again later, or submit the change to another validator", getFirstHeight(start), getLastHeight(start))
+		return fmt.Errorf("a validator that the change removes has not reported what it holds of blocks %d to %d",
+			getFirstHeight(start), getLastHeight(start))
 	}
 	return nil
 }
