@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -69,12 +70,16 @@ func (o *operators) waitForText(name, path, expected string) {
 func (m *machine) changeRoster(flags string, approvers ...string) {
 	m.t.Helper()
 	number := regexp.MustCompile(`proposal (\d+) is open`).FindStringSubmatch(m.runCommand("roster propose %s %s", approvers[0], flags))[1]
-	for index, approver := range approvers {
-		output := m.runCommand("roster approve %s %s", approver, number)
-		if strings.Contains(output, "is applied") != (index == len(approvers)-1) {
-			m.t.Fatalf("approval %d of %d printed:\n%s", index+1, len(approvers), output)
-		}
+	last, outputs := len(approvers)-1, make([][]byte, len(approvers)-1)
+	var approvals sync.WaitGroup
+	for index, approver := range approvers[:last] {
+		approvals.Go(func() { outputs[index], _ = m.buildCommand("roster approve " + approver + " " + number).CombinedOutput() })
 	}
+	approvals.Wait()
+	for _, output := range outputs {
+		requireText(m.t, string(output), "with this validator; it needs")
+	}
+	requireText(m.t, m.runCommand("roster approve %s %s", approvers[last], number), "with this validator", "is applied")
 }
 
 func startOperators(t *testing.T, names ...string) *operators {

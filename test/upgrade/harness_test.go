@@ -249,6 +249,20 @@ func isUpgraded(status node.Status) bool { return status.Ready && status.Format 
 
 func isReady(status node.Status) bool { return status.Ready && status.Height > 0 }
 
+// initValidator creates the directory of a validator that listens on port, and returns its address.
+func (s *site) initValidator(name string, port int) (address string) {
+	address = fmt.Sprintf("%s:%d", devnet.LoopbackHost, port)
+	s.runCommand("init %s --name %[1]s --address %s --stake 10", name, address)
+	s.writeConfig(name, port)
+	return address
+}
+
+// writeConfig gives a validator port, and the next one for its admin server.
+func (s *site) writeConfig(name string, port int) {
+	s.writeFile(name+"/config.toml", fmt.Sprintf("format = 1\nlisten = '%s:%d'\napi_address = '%[1]s:%[2]d'\nadmin_address = '%[1]s:%[3]d'\nuplink_mbit_s = 100\n",
+		devnet.LoopbackHost, port, port+1))
+}
+
 // startNetwork follows the operator guide for four validators of equal stake.
 func (s *site) startNetwork(parameters string) { s.startNamedNetwork(parameters, validatorNames) }
 
@@ -257,11 +271,7 @@ func (s *site) startNamedNetwork(parameters string, names []string) {
 	s.requireNoError(err)
 	var descriptors, apiAddresses []string
 	for index, name := range names {
-		address := fmt.Sprintf("%s:%d", devnet.LoopbackHost, firstPort+2*index)
-		s.runCommand("init %s --name %[1]s --address %s --stake 10", name, address)
-		apiAddress, adminAddress := address, fmt.Sprintf("%s:%d", devnet.LoopbackHost, firstPort+2*index+1)
-		s.writeFile(name+"/config.toml", fmt.Sprintf("format = 1\nlisten = %q\napi_address = %q\nadmin_address = %q\nuplink_mbit_s = 100\n", address, apiAddress, adminAddress))
-		descriptors, apiAddresses = append(descriptors, name+"/descriptor.json"), append(apiAddresses, apiAddress)
+		descriptors, apiAddresses = append(descriptors, name+"/descriptor.json"), append(apiAddresses, s.initValidator(name, firstPort+2*index))
 	}
 	s.environment = []string{
 		"MIXLEDGER_GENESIS=network/genesis.json", "MIXLEDGER_API=" + strings.Join(apiAddresses, ","),
