@@ -198,20 +198,6 @@ func (r *Roster) Layer(layer int) []ValidatorID { return r.layers[layer-1] }
 // GetLayerSet returns the members of Layer as a set.
 func (r *Roster) GetLayerSet(layer int) Bitmap { return r.fast[layer-1].Union(r.slow[layer-1]) }
 
-// SelectMixes returns the members of live that phones route through. Every batch waits for its slowest mix, so those
-// with a slow uplink are left out if the others are more than half of their layer, and at least half of its members in
-// live. A member's claim can thus remove only that member, and no mix gets over twice an equal share among the live
-// ones. See journal/load-by-capacity.md.
-func (r *Roster) SelectMixes(live Bitmap) Bitmap {
-	for index, slow := range r.slow {
-		fast := r.fast[index]
-		if slow != (Bitmap{}) && fast.Count() > slow.Count() && fast.Intersect(live).Count() >= slow.Intersect(live).Count() {
-			live = live.Subtract(slow)
-		}
-	}
-	return live
-}
-
 // ListRegularMixes is Layer without the members that are in reserve while all are live.
 func (r *Roster) ListRegularMixes(layer int) []ValidatorID { return r.regularMixes[layer-1] }
 

@@ -20,12 +20,15 @@ func (v *View) GetMixKey(id ValidatorID) Key { return v.Keys.GetKey(v.Roster, id
 // ListMixes returns the live members that carry packets.
 func (v *View) ListMixes() Bitmap { return v.Roster.SelectMixes(v.Live) }
 
-// DrawMix returns a uniformly random member of layer from ListMixes, or any member if there is none.
+// DrawMix returns a random member of layer from ListMixes, or any member if there is none. Only a slow uplink makes one
+// less likely than the others.
 func (v *View) DrawMix(layer int, random *rand.Rand) ValidatorID {
 	members, mixes := v.Roster.Layer(layer), v.ListMixes()
 	anyLive := slices.ContainsFunc(members, mixes.Has)
+	slowWeight := v.Roster.computeSlowWeight(layer, mixes)
 	for {
-		if id := members[random.IntN(len(members))]; !anyLive || mixes.Has(id) {
+		id := members[random.IntN(len(members))]
+		if (!anyLive || mixes.Has(id)) && (!v.Roster.Members[id].HasSlowUplink || random.Float64() < slowWeight) {
 			return id
 		}
 	}
