@@ -100,6 +100,7 @@ func (h *hopMonitor) evaluateProbes(finished []*probe, usable chain.Bitmap) chai
 			lossyHops.Set(id)
 		}
 	}
+	h.statistics.ReportedLinks += uint64(lossyHops.Subtract(previous).Count())
 	h.lossyHops, h.hasEvaluated = lossyHops, true
 	return lossyHops
 }

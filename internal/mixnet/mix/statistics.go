@@ -51,6 +51,8 @@ type Statistics struct {
 	QuietHourPhones int `json:"quiet_hour_phones,omitempty"`
 	// Droppers are the next hops that this mix reports, since they lose its probes.
 	Droppers []chain.ValidatorID `json:"bypassed_mixes,omitempty"`
+	// ReportedLinks counts the additions to Droppers.
+	ReportedLinks uint64 `json:"reported_links"`
 	// IsLosingProbes means that this entry loses its probes on all paths, and tells its phones to leave.
 	IsLosingProbes bool `json:"losing_probes,omitempty"`
 	// IsRepeatingSlots means that this mix refuses the current slot, which it used before network time stepped back.

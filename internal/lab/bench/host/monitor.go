@@ -61,6 +61,7 @@ func listCounters(status node.Status) map[string]uint64 {
 		"mesh/retransmissions":      status.Retransmissions, "mix/payload_frames": status.Mix.PayloadFrames, "mix/delivered": status.Mix.Delivered,
 		"mix/delivered_late": status.Mix.DeliveredLate, "mix/dummy_replies": status.Mix.DummyReplies,
 		"mix/suspicion_certificates": status.Mix.SuspicionCertificates, "mix/probes": status.Mix.ProbesSent,
+		"mix/reported_links": status.Mix.ReportedLinks,
 	}
 	for class := range egress.Class(egress.ClassCount) {
 		counters[egressCounter] += status.EgressBytes[class]
