@@ -258,6 +258,8 @@ type Health struct {
 	IsNetworkDown bool `json:"network_down,omitempty"`
 	// NeedsUpdate is true while the network seems to have a format that this release cannot follow. The client keeps trying.
 	NeedsUpdate bool `json:"update_needed,omitempty"`
+	// ResumesAt is set, and Ready is false, while the network is outside its service hours. It is the network time of the opening.
+	ResumesAt time.Time `json:"resumes_at,omitzero"`
 	// IsForked is set for good after ErrFork. Outcomes and the balance may then be those of an abandoned chain.
 	IsForked bool `json:"forked,omitempty"`
 	// IsReplaced is set for good after ErrReplaced.

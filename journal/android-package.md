@@ -13,8 +13,8 @@ passphrase. No phone, emulator, NDK or Android SDK was available, so every line 
 | A Go library loaded through JNI | It needs cgo and the NDK. Not built. |
 | **A static Linux executable as `lib/ABI/libwallet.so`, and a WebView** | Chosen. qemu-user runs the very bytes that are packaged. |
 
-`GOOS=android` links without cgo only for arm64, and the result needs Android's linker, so qemu could not run it. A Linux build lacks two things that the app
-supplies: name servers, and the directories of the TLS roots.
+`GOOS=android` links without cgo only for arm64, and the result needs Android's linker, so qemu could not run it. A Linux build finds no name servers, so the app
+supplies them. The first version also supplied TLS roots, which was a wrong guess: the WebSocket fallback verifies no certificate.
 
 Whatever can be in Go is: the executable reads the genesis and the invitation from the APK itself, and decides whether it is online. Java only obeys the lines
 `online` and `offline`. The process belongs to the `Application` and not to the service, so a wallet that never connects has no service.

@@ -40,6 +40,11 @@ type Parameters struct {
 	// learns a payment's cohort. Raise it when the status advises that (journal/cohorts.md).
 	CohortCount int `json:"cohort_count,omitempty"`
 
+	// ServiceHours, unless it is zero, lets every phone's radio idle for the rest of each day, which saves that share of its
+	// data and of its radio's energy. It is not the default, because no phone can pay meanwhile. Set it where phones
+	// would otherwise not last the day (journal/service-hours.md).
+	ServiceHours ServiceHours `json:"service_hours,omitzero"`
+
 	// RetiredPaths and RetiredMixes have no effect. The hashes of stored rosters cover them (journal/one-path.md).
 	RetiredPaths int  `json:"redundant_paths,omitempty"`
 	RetiredMixes bool `json:"alternative_mixes,omitempty"`
@@ -136,6 +141,11 @@ func (p *Parameters) validateInFormat(format Format) error {
 		{p.CohortCount == 0 || format >= Format5, "cohort_count needs ledger format 5"},
 		{p.CohortCount <= 1 || p.Schedule == ScheduleSlotted, `cohort_count above 1 needs the schedule "slotted"`},
 		{p.AbsencePeriod == 0 || format >= Format5 && p.AbsencePeriod > 0, "absence_period_ns must not be negative, and needs ledger format 5"},
+		{
+			p.ServiceHours == ServiceHours{} || format >= Format5 && p.Schedule == ScheduleSlotted,
+			`service_hours needs ledger format 5 and the schedule "slotted"`,
+		},
+		{p.ServiceHours.fitsSlots(p.BlockInterval), fmt.Sprintf("service_hours must be open and closed for at least %d slots each", MinServiceSlots)},
 		{p.UnconfirmedAfter > 0, "unconfirmed_after_ns must be positive"},
 		{p.CollectorCount >= 0, "collector_count must not be negative"},
 		{p.MaxBlockBytes >= 1<<16 && p.MaxBlockBytes <= 1<<28, "max_block_bytes must be from 64 KiB to 256 MiB"},

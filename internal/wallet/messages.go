@@ -19,6 +19,14 @@ func (s Snapshot) translate(key string, arguments ...any) string {
 	return s.getCatalogue().Format(key, arguments...)
 }
 
+// SelectWaitKey returns key, whose message blames a lack of signal, or outside the service hours its counterpart.
+func (s Snapshot) SelectWaitKey(key string) string {
+	if s.Health.ResumesAt.IsZero() {
+		return key
+	}
+	return key + "_closed"
+}
+
 // joinSentences skips empty sentences.
 func joinSentences(sentences ...string) (text string) {
 	for _, sentence := range sentences {
@@ -96,6 +104,8 @@ func (s Snapshot) DescribeConnection() string {
 		return s.translate("connection.offline")
 	case health.NeedsUpdate:
 		return s.translate("connection.update_needed")
+	case !health.ResumesAt.IsZero():
+		return s.translate("connection.closed") + " " + FormatTime(health.ResumesAt)
 	case health.IsNetworkDown:
 		return s.translate("connection.network_down")
 	case health.Problem != "" && health.Ready:

@@ -19,8 +19,6 @@ const (
 	maxPayoutNames = 20
 )
 
-var errNotConnected = NewError(KindNotConnected, "error.not_connected")
-
 // ErrUnconfirmedRepeat is returned by PayReviewed.
 var ErrUnconfirmedRepeat = NewError(KindRepeatedPayment, "error.tick_repeat")
 
@@ -212,9 +210,13 @@ func (s *Session) lacksSignal() bool {
 	return !health.Ready && getStopError(health) == nil
 }
 
+func (s *Session) buildNotConnectedError() error {
+	return NewError(KindNotConnected, Snapshot{Health: s.Client.GetHealth()}.SelectWaitKey("error.not_connected"))
+}
+
 func (s *Session) paySaleDirectly(order Order) (client.Payment, error) {
 	if _, err := s.Client.GetPayment(order.GetKey()); err != nil && s.lacksSignal() {
-		return client.Payment{}, errNotConnected
+		return client.Payment{}, s.buildNotConnectedError()
 	}
 	payment, err := s.Client.SignCode(order.convert(), order.SaleID)
 	if err != nil {
@@ -243,7 +245,7 @@ func (s *Session) Cancel(key string) (client.Payment, error) {
 func (s *Session) SendDirectly(key string) (client.Payment, error) {
 	payment, err := s.Client.GetPayment(key)
 	if err == nil && !payment.Status.IsFinal() && s.lacksSignal() {
-		return client.Payment{}, errNotConnected
+		return client.Payment{}, s.buildNotConnectedError()
 	}
 	return s.changeOpenPayment(key, s.Client.SendDirectly)
 }

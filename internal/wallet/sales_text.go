@@ -37,8 +37,8 @@ func (s Snapshot) DescribeSale(sale Sale) Notice {
 	case s.DescribeStop() != "":
 		return s.buildNotice(noticeUnconfirmed, s.DescribeStop(), keepGoods)
 	case !s.Health.Ready:
-		kind := noticeKind{"Waiting", "status.no_signal", ToneWarning}
-		return s.buildNotice(kind, s.translate("sale.no_signal"), keepGoods)
+		kind := noticeKind{"Waiting", s.SelectWaitKey("status.no_signal"), ToneWarning}
+		return s.buildNotice(kind, s.translate(s.SelectWaitKey("sale.no_signal")), keepGoods)
 	case carried.Status == client.StatusUnconfirmed:
 		return s.buildNotice(noticeUnconfirmed, s.translate("sale.unconfirmed"), keepGoods)
 	}

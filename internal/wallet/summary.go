@@ -197,7 +197,7 @@ func (s Snapshot) describeOpenPayment(summary Summary, tally rowTally) Notice {
 		}
 		return s.buildNotice(noticeKind{"Delayed", "status.delayed", ToneWaiting}, s.translate("detail.delayed", delay))
 	case summary.Status == client.StatusQueued && !s.Health.Ready:
-		detail = s.translate("detail.queued_offline")
+		detail = s.translate(s.SelectWaitKey("detail.queued_offline"))
 	case summary.Status == client.StatusQueued && !s.Balance.Known && s.Balance.QueryPending:
 		return s.buildNotice(kind, s.translate("detail.reading_account"))
 	case tally.paidCount > 0:

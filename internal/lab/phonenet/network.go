@@ -213,6 +213,16 @@ func UsePoisson(parameters *chain.Parameters) {
 // UseShortDelays makes a packet almost certain to reach its slot's block.
 func UseShortDelays(parameters *chain.Parameters) { parameters.MeanHopDelay = 20 * time.Millisecond }
 
+// UseServiceHours returns UseShortDelays with the service hours of text. A Network starts at midnight UTC.
+func UseServiceHours(text string) func(*chain.Parameters) {
+	return func(parameters *chain.Parameters) {
+		UseShortDelays(parameters)
+		if err := parameters.ServiceHours.UnmarshalText([]byte(text)); err != nil {
+			panic(err)
+		}
+	}
+}
+
 // DisableLoops leaves phones only their payload packets.
 func DisableLoops(parameters *chain.Parameters) { parameters.PhoneLoopInterval = 1e6 * time.Minute }
 

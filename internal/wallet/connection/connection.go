@@ -72,6 +72,7 @@ type Connection struct {
 	entries  entrySelector
 	schedule schedule
 	replies  replyTracker
+	hours    hoursState
 	traces   []*packetTrace // oldest first
 }
 
@@ -121,11 +122,16 @@ func New(config Config, wallet Wallet) (*Connection, error) {
 	if err := addRosters(c.lightClient, config.Rosters); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidDirectory, err)
 	}
+	c.initializeLink()
+	return c, nil
+}
+
+// initializeLink completes the zero values of c.entries and c.schedule.
+func (c *Connection) initializeLink() {
 	c.initializeEntries()
-	c.schedule.guard.selector.Key = config.GuardKey
+	c.schedule.guard.selector.Key = c.config.GuardKey
 	c.schedule.probeCountdown = 1 + c.entries.random.IntN(route.MinProbeInterval)
 	c.schedule.leadFraction = c.entries.random.Float64()
-	return c, nil
 }
 
 // Start opens the sockets and begins to connect. It does not wait for the network.
@@ -216,7 +222,10 @@ func (c *Connection) handleTimer() {
 func (c *Connection) advance(now time.Time) {
 	c.eventTime, c.advancedAt = now, now
 	c.expireAnsweredProbes(now) // Otherwise a probe that has its headers would start a search for an instant.
-	next := c.advanceEntries(now)
+	next := c.advanceHours(now)
+	if !c.hours.isAsleep {
+		next = c.advanceEntries(now)
+	}
 	if current := c.entries.current; current != nil {
 		next = gridtimer.Earliest(next, c.advanceSchedule(now))
 		next = gridtimer.Earliest(next, current.Flush(now, current.send))

@@ -280,7 +280,7 @@ func (c *Connection) sendsOldHeaders(now time.Time) bool {
 	switch {
 	case current == nil || now.Sub(current.LastHeard()) >= interval:
 		return false
-	case c.lacksHeaders(now):
+	case c.lacksHeaders(now), !c.hours.confirmationEnd.IsZero(): // The header of a closure may be a replayed one.
 		return true
 	case now.Sub(current.resumedAt) < interval*3/2: // The headers were lost in an outage, and the next is not yet due.
 		return false

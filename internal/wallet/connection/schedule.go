@@ -61,6 +61,8 @@ type payloadPacket struct {
 	hasProbe bool
 	// isCheck makes the packet cover without asking the wallet: see route.ExitSelector.
 	isCheck bool
+	// isClosed does the same outside the service hours.
+	isClosed bool
 	// mayCheckGuard allows cover instead of a query for a suspected guard. Otherwise a probe or the draw of isCheck
 	// already makes half of the replies those to cover.
 	mayCheckGuard bool
@@ -124,7 +126,10 @@ func (c *Connection) beginAnnouncement(now time.Time) bool {
 	mayCheck := !packet.hasProbe && c.maySuspectExit()
 	packet.mayCheckGuard = !packet.hasProbe && (!mayCheck || !c.schedule.exits.IsPinned())
 	packet.isAnnounced, packet.isCheck = true, c.schedule.exits.BeginPacket(mayCheck, c.random.Rand)
-	return !packet.isCheck
+	if packet.isClosed = c.isClosedSlot(packet.slot); packet.isClosed {
+		c.workingSince = time.Time{} // To the wallet a closure is an outage, whose payments it spreads.
+	}
+	return !packet.isCheck && !packet.isClosed
 }
 
 // beginPreparation returns the next payload packet if its request is now due, and otherwise nil.
@@ -139,7 +144,7 @@ func (c *Connection) beginPreparation(now time.Time) *payloadPacket {
 	// A late timer postpones the packet, real or cover, so that the wallet keeps most of its time.
 	packet.sendAt, packet.isPreparing = gridtimer.Latest(packet.sendAt, now.Add(c.config.PrepareTime*3/4)), true
 	c.scheduledTime.Add(int64(packet.gap))
-	if packet.preparedAt = now; packet.isCheck {
+	if packet.preparedAt = now; packet.isCheck || packet.isClosed {
 		return nil
 	}
 	return packet

@@ -20,6 +20,7 @@ type Status struct {
 	Entry            int
 	UsesFallback     bool
 	NetworkTime      time.Time
+	ResumesAt        time.Time
 	// FirstSessionAt is the local time at which an entry first accepted this Connection, or zero.
 	FirstSessionAt time.Time
 	Height         uint64
@@ -73,7 +74,9 @@ func (c *Connection) GetStatus() Status {
 			status.Lead = c.getLead() + c.getCohortOffset()
 		}
 	}
-	switch {
+	switch status.ResumesAt = c.getResumeTime(now); {
+	case !status.ResumesAt.IsZero():
+		status.Problem = "the network is outside its service hours"
 	case !status.Connected && errors.Is(state.refusal, token.ErrExpired):
 		status.Problem = "the device token has expired; request a new one from a registrar"
 	case !status.Connected && errors.Is(state.refusal, token.ErrInvalid):

@@ -11,6 +11,7 @@ import (
 	"github.com/bilvana/mixledger/internal/lab/inprocess"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/wallet"
+	"github.com/bilvana/mixledger/internal/wallet/locale"
 )
 
 func TestWrongRowsAreCorrectedOnThePage(t *testing.T) {
@@ -88,4 +89,25 @@ func TestEveryPageSaysThatAnUpdateIsNeeded(t *testing.T) {
 	for _, path := range []string{"", "scan", "request"} {
 		page.openPath(path, "Update needed")
 	}
+}
+
+type closedClient struct{ wallet.Client }
+
+func (closedClient) GetHealth() client.Health {
+	return client.Health{ResumesAt: time.Date(2027, 1, 11, 5, 0, 0, 0, time.UTC)}
+}
+
+func TestPagesSayWhenServiceResumesAndDoNotBlameTheSignal(t *testing.T) {
+	page := openPage(t, buildOfflineConfig())
+	page.session.Client = closedClient{page.session.Client}
+	for _, catalogue := range locale.Catalogues {
+		page.language = catalogue.Tag
+		page.openPath("", catalogue.Format("connection.closed"), `datetime="2027-01-11T05:00:00Z"`)
+	}
+	page.language = "en"
+	page.openPath("request")
+	page.submitForm("request", map[string]string{"amount": "5"}, nil, "cannot get paid until the network opens")
+	page.openPath("pay")
+	page.submitForm("pay", map[string]string{"recipient": ledger.FormatAccount(5), "amount": "5"}, nil, "until the network opens, and up to an hour")
+	page.submitForm("confirm", map[string]string{"method": "direct"}, nil, "within an hour after the network opens")
 }

@@ -18,10 +18,7 @@ final class WalletProcess {
   private final PrintStream input;
 
   WalletProcess(List<String> command, File workingDirectory, final Listener listener) throws IOException {
-    ProcessBuilder builder = new ProcessBuilder(command).directory(workingDirectory).redirectErrorStream(true);
-    // The WebSocket fallback needs TLS roots, and a Linux executable does not search Android's directories.
-    builder.environment().put("SSL_CERT_DIR", "/apex/com.android.conscrypt/cacerts:/system/etc/security/cacerts");
-    final Process process = builder.start();
+    final Process process = new ProcessBuilder(command).directory(workingDirectory).redirectErrorStream(true).start();
     input = new PrintStream(process.getOutputStream(), true, "UTF-8");
     new Thread() {
       @Override public void run() {
