@@ -154,8 +154,12 @@ func (n *Network) encodeReplyCode(prefix string, header certifiedHeader, knownEp
 func (n *Network) readReplyHeader(reader *wire.Reader, known []chain.Transition) (certifiedHeader, error) {
 	header := certifiedHeader{proof: chain.ReadBlockProof(reader)}
 	first := reader.Bounded(maxReceiptTransitions)
+	listReader := *reader
 	added := wire.ReadList(reader, maxReceiptTransitions, chain.ReadTransition)
 	if err := reader.Err(); err != nil {
+		if first <= uint64(len(known)) && n.reachesUnknownFormat(known[:first], &listReader) {
+			return certifiedHeader{}, ErrUpdateNeeded
+		}
 		return certifiedHeader{}, fmt.Errorf("%w: %w", ErrInvalidCode, err)
 	}
 	if first > uint64(len(known)) { // The code answers that of a newer copy.

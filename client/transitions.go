@@ -37,6 +37,22 @@ func (w *wallet) verifyReplyHeader(reader *wire.Reader) (certifiedHeader, error)
 	return header, w.commit()
 }
 
+// reachesUnknownFormat is chain.LightClient.NeedsUpdate after known and the list of roster changes that reader starts with.
+func (n *Network) reachesUnknownFormat(known []chain.Transition, reader *wire.Reader) bool {
+	lightClient := chain.NewLightClient(chain.NewProofVerifier(n.genesis, n.scheme))
+	for _, transition := range known {
+		_ = lightClient.AddTransition(transition.Append(nil)) // After an error, no later change verifies.
+	}
+	wire.ReadList(reader, maxReceiptTransitions, func(reader *wire.Reader) error {
+		start := *reader
+		if transition := chain.ReadTransition(reader); reader.Err() == nil {
+			return lightClient.AddTransition(transition.Append(nil))
+		}
+		return lightClient.AddTransition(start.Rest())
+	})
+	return lightClient.NeedsUpdate()
+}
+
 func (w *wallet) loadTransitions(data []byte) error {
 	var encoded []byte
 	if err := decodeRecord(transitionsKey, data, &encoded); err != nil {

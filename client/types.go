@@ -59,6 +59,8 @@ var (
 	ErrInvalidCode = errors.New("client: invalid code")
 	// ErrWrongNetwork reports a code for another genesis.
 	ErrWrongNetwork = errors.New("client: code is for another network")
+	// ErrUpdateNeeded reports a reply code that shows the network in a format which this release cannot follow.
+	ErrUpdateNeeded = errors.New("client: the network has a later format; update this program")
 	// ErrWrongSale reports a payment code that was not signed for the sale, or for another recipient or amount.
 	ErrWrongSale = errors.New("client: code is not for this sale")
 	// ErrInvalidProof reports a receipt or receipt code that does not chain from genesis to its claim.

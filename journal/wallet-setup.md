@@ -66,6 +66,8 @@ A phone cannot parse a roster change of a later format, so it cannot verify one.
 warns on those two and keeps trying. A faulty entry can cause the warning only while a real change is pending, and any honest validator ends it.
 This binds later releases to keep that prefix and the roster lookup. It is tested on the light client and on the page, and not against a later release, since none exists.
 
+A wallet that never connects meets that change in a reply code, which it first called damaged. It now applies the same two checks there, and says that it needs an update.
+
 ## Wrong rows
 
 A mistyped account refused the whole file, and a phone has no spreadsheet program. The page now edits rows on their way into the one reader, so every

@@ -108,6 +108,7 @@ var clientErrors = []struct {
 	{client.ErrOldKeyMayBeForgotten, KindForgottenOldKey},
 	{client.ErrKeyMayBeForgotten, KindForgottenKey},
 	{client.ErrWrongNetwork, "wrong_network"},
+	{client.ErrUpdateNeeded, "update_needed"},
 	{client.ErrWrongSale, KindWrongSale},
 	{client.ErrInvalidProof, KindInvalidProof},
 	{client.ErrInvalidCode, KindInvalidCode},
@@ -150,6 +151,8 @@ func translateError(catalogue *locale.Catalogue, err error) (message string, fou
 		return catalogue.Format("error.repeats_list", latest.RowCount, QuoteText(latest.Key), FormatTime(latest.CreatedAt)), true
 	case errors.Is(err, client.ErrReplaced):
 		return catalogue.Format("hint.replaced"), true
+	case errors.Is(err, client.ErrUpdateNeeded):
+		return catalogue.Format("connection.update_needed"), true
 	case errors.Is(err, client.ErrPaidEarlier):
 		return catalogue.Format("error.paid_earlier"), true
 	case errors.Is(err, client.ErrPruned):
