@@ -39,6 +39,9 @@ minute, like any phone that is switched on at night. A constant error has no eff
 
 Removing the search, the rule of one sleep, or the line above each fails a test of its own.
 
+With three validator processes, 2 s slots and a mix key epoch of 40 s, a proposal closed the network for six minutes and a second one removed the hours. The page showed the opening time in all
+three languages, a payment of the closure was delayed after the opening, and a new one was confirmed. That was one run; the tests use simulated time.
+
 ## What sleeping resets
 
 The sessions, the search and the schedule return to their state after `New`, since a start is the best-tested way to connect. The light client and the sockets stay. A WebSocket ends by its idle timeout.

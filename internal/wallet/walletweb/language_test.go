@@ -32,6 +32,12 @@ func TestCatalogueHasExactlyTheKeysInUse(t *testing.T) {
 			t.Errorf("the catalogue lacks %s", key)
 		}
 	}
+	for _, match := range regexp.MustCompile(`SelectWaitKey[ (]"([\w.]+)"`).FindAllStringSubmatch(source, -1) {
+		if !locale.English.Has(match[1]) || !locale.English.Has(match[1]+"_closed") {
+			t.Errorf("the catalogue lacks %s or its counterpart for closed hours", match[1])
+		}
+		source += `"` + match[1] + `_closed"`
+	}
 	for _, reason := range client.ListReasons() {
 		if !locale.English.Has("reason." + string(reason)) {
 			t.Errorf("the catalogue lacks the reason %s", reason)
