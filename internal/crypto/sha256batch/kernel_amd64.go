@@ -8,8 +8,9 @@ import (
 )
 
 var (
-	hasAVX512 = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
-	hasKernel = hasAVX512 || cpu.X86.HasSSSE3 && cpuid.CPU.Has(cpuid.SHA)
+	hasAVX512        = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
+	hasSHAExtensions = cpu.X86.HasSSSE3 && cpuid.CPU.Has(cpuid.SHA)
+	hasKernel        = hasAVX512 || hasSHAExtensions
 )
 
 // hashLanes hashes the first blockCount blocks of at least the first messageCount padded messages
@@ -34,6 +35,11 @@ func hashLanePairs(results *[laneCount][64]byte, messages *[laneCount][128]byte,
 //
 //go:noescape
 func hashTweakedLanes(outputs, inputs *byte, groupCount int, salt *[SaltSize]byte, firstPosition uint32)
+
+// hashTweakedPairs is HashTweaked for pairCount pairs of inputs. pairCount must be positive. It requires hasSHAExtensions.
+//
+//go:noescape
+func hashTweakedPairs(outputs, inputs *byte, pairCount int, salt *[SaltSize]byte, firstPosition uint32)
 
 // The constants of FIPS 180-4, sections 5.3.3 and 4.2.2.
 //

@@ -2,7 +2,7 @@
 
 package sha256batch
 
-const hasAVX512, hasKernel = false, false
+const hasAVX512, hasSHAExtensions, hasKernel = false, false, false
 
 func hashLanes(*[laneCount][64]byte, *[laneCount][128]byte, int, int) {
 	panic("sha256batch: hashLanes called although hasKernel is false")
@@ -10,4 +10,8 @@ func hashLanes(*[laneCount][64]byte, *[laneCount][128]byte, int, int) {
 
 func hashTweakedLanes(*byte, *byte, int, *[SaltSize]byte, uint32) {
 	panic("sha256batch: hashTweakedLanes called although hasAVX512 is false")
+}
+
+func hashTweakedPairs(*byte, *byte, int, *[SaltSize]byte, uint32) {
+	panic("sha256batch: hashTweakedPairs called although hasSHAExtensions is false")
 }

@@ -3,7 +3,6 @@ package sha256batch
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"slices"
 )
 
 // Sizes in bytes for HashTweaked. The salt, a 3-byte position and an input fill one SHA-256 block.
@@ -25,41 +24,16 @@ func HashTweaked(outputs []byte, salt *[SaltSize]byte, firstPosition uint32, inp
 		hashTweakedLanes(&outputs[0], &inputs[0], count/laneCount, salt, firstPosition)
 		index = count - count%laneCount
 	}
-	if count-index >= minLaneCount {
-		hashTweakedInQueue(outputs[index*OutputSize:], salt, firstPosition+uint32(index), inputs[index*InputSize:])
-		return
+	if pairCount := (count - index) / 2; hasSHAExtensions && pairCount > 0 {
+		hashTweakedPairs(&outputs[index*OutputSize], &inputs[index*InputSize], pairCount, salt, firstPosition+uint32(index))
+		index += 2 * pairCount
 	}
-	// A proof is verified one node at a time, which would not repay the queue's allocation.
-	var message tweakedMessage
+	var message [tweakedSize]byte
 	for ; index < count; index++ {
-		digest := sha256.Sum256(message.encode(salt, firstPosition+uint32(index), inputs[index*InputSize:]))
+		binary.BigEndian.PutUint32(message[SaltSize-1:], firstPosition+uint32(index)) // The salt overwrites the first byte.
+		copy(message[:], salt[:])
+		copy(message[inputOffset:], inputs[index*InputSize:])
+		digest := sha256.Sum256(message[:])
 		copy(outputs[index*OutputSize:], digest[:OutputSize])
-	}
-}
-
-type tweakedMessage [tweakedSize]byte
-
-// encode fills m with salt, position and the first input of inputs, and returns it.
-func (m *tweakedMessage) encode(salt *[SaltSize]byte, position uint32, inputs []byte) []byte {
-	binary.BigEndian.PutUint32(m[SaltSize-1:], position) // The salt overwrites the first byte.
-	*(*[SaltSize]byte)(m[:]) = *salt
-	*(*[InputSize]byte)(m[inputOffset:]) = [InputSize]byte(inputs)
-	return m[:]
-}
-
-func hashTweakedInQueue(outputs []byte, salt *[SaltSize]byte, position uint32, inputs []byte) {
-	var queue Queue
-	var digests [laneCount][sha256.Size]byte
-	var message tweakedMessage
-	for group := range slices.Chunk(outputs, laneCount*OutputSize) {
-		count := len(group) / OutputSize
-		for lane := range count {
-			queue.Add(&digests[lane], message.encode(salt, position, inputs))
-			position, inputs = position+1, inputs[InputSize:]
-		}
-		queue.Flush()
-		for lane := range count {
-			copy(group[lane*OutputSize:], digests[lane][:OutputSize])
-		}
 	}
 }
