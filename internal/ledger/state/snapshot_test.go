@@ -102,8 +102,8 @@ func TestReversedTotalIsCoveredByTheSystemRoot(t *testing.T) {
 	faulty, err := DecodeSnapshot(f.genesis, f.state.EncodeSnapshot())
 	requireNoError(t, err)
 	faulty.system.Payouts[ledger.PayoutID{}].ReversedTotal = 777
-	proof := faulty.system.BuildPayoutProof(ledger.PayoutID{})
-	if payout, err := proof.Verify(f.state.system.Commitment, ledger.PayoutID{}); err == nil {
+	proof := faulty.system.BuildPayoutProof(ledger.PayoutID{}, chain.Hash{})
+	if payout, err := proof.Verify(f.state.system.Commitment, ledger.PayoutID{}, nil); err == nil {
 		t.Errorf("a payout proof with ReversedTotal %d verifies, expected an error", payout.ReversedTotal)
 	}
 

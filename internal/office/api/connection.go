@@ -24,6 +24,8 @@ import (
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/crypto/bls"
+	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/system"
 )
 
 // ErrUnavailable marks an error after which the same call may succeed later.
@@ -76,6 +78,8 @@ type Client struct {
 	// blockIDs holds the verified blocks by height, and forkError the first conflict between them.
 	blockIDs  map[uint64]chain.Hash
 	forkError error
+	// payouts holds the latest results of GetPayout.
+	payouts map[ledger.PayoutID]*system.Payout
 	// comparedAddresses holds the validators that compareTransitions has asked.
 	comparedAddresses []string
 	// connectTime is the start of Connect, and connectHeight the verified height at its end.

@@ -47,7 +47,7 @@ var (
 	findMethod    = method[[]chain.Key, provenResponse[keysOpening]]{"/v2/find", officers}
 	accountMethod = method[uint32, provenResponse[accountOpening]]{"/v2/account", officers}
 	// A registrar knows who holds each account, and so must not learn amounts.
-	payoutMethod = method[ledger.PayoutID, provenResponse[payoutOpening]]{"/v2/payout", ledger.RoleApprover | ledger.RoleAuditor | ledger.RolePayer}
+	payoutMethod = method[payoutRequest, provenResponse[payoutOpening]]{"/v5/payout", ledger.RoleApprover | ledger.RoleAuditor | ledger.RolePayer}
 
 	repeatsMethod        = method[repeatsRequest, []system.Repeat]{"/v4/repeats", payoutMethod.roles}
 	previousPayoutMethod = method[ledger.PayoutID, []ledger.PayoutID]{"/v5/previous-payout", payoutMethod.roles}
@@ -101,6 +101,12 @@ type accountOpening struct {
 	Statement []byte          `json:"statement,omitempty"` // for auditors only
 	// IsRevokedPayer has no proof.
 	IsRevokedPayer bool `json:"revoked_payer,omitempty"`
+}
+
+type payoutRequest struct {
+	ID ledger.PayoutID `json:"id"`
+	// KnownDigest is that of the version which the caller has, or zero.
+	KnownDigest chain.Hash `json:"known_digest"`
 }
 
 type payoutOpening struct {

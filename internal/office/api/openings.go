@@ -96,6 +96,6 @@ func (c call) openAccount(view ledgerstate.SystemView, account uint32) (accountO
 	return opening, nil
 }
 
-func (call) openPayout(view ledgerstate.SystemView, id ledger.PayoutID) (payoutOpening, error) {
-	return payoutOpening{view.BuildPayoutProof(id), registryOpening{view.AccountKeys.BuildProof(), view.Frozen}}, nil
+func (call) openPayout(view ledgerstate.SystemView, request payoutRequest) (payoutOpening, error) {
+	return payoutOpening{view.BuildPayoutProof(request.ID, request.KnownDigest), registryOpening{view.AccountKeys.BuildProof(), view.Frozen}}, nil
 }

@@ -279,10 +279,15 @@ type Payout struct {
 	Block CertifiedBlock
 }
 
-// GetPayout returns the whole payout with id.
+// maxCachedPayouts covers the payouts that one review describes, and its own.
+const maxCachedPayouts = 6
+
+// GetPayout returns the whole payout with id, which the caller must not modify. Each call proves it anew, but downloads it
+// only if it has changed.
 func (c *Client) GetPayout(ctx context.Context, id ledger.PayoutID) (payout Payout, err error) {
-	_, err = callProven(ctx, c, payoutMethod, id, func(block CertifiedBlock, opening payoutOpening) error {
-		record, payoutError := opening.Payout.Verify(block.commitment, id)
+	known := c.payouts[id]
+	_, err = callProven(ctx, c, payoutMethod, payoutRequest{id, known.GetDigest()}, func(block CertifiedBlock, opening payoutOpening) error {
+		record, payoutError := opening.Payout.Verify(block.commitment, id, known)
 		registry, registryError := opening.Registry.verify(block)
 		if err := errors.Join(payoutError, registryError); err != nil {
 			return err
@@ -290,5 +295,11 @@ func (c *Client) GetPayout(ctx context.Context, id ledger.PayoutID) (payout Payo
 		payout = Payout{record, registry, block}
 		return nil
 	})
+	if err == nil && payout.Payout != nil {
+		if known == nil && len(c.payouts)%maxCachedPayouts == 0 {
+			c.payouts = make(map[ledger.PayoutID]*system.Payout)
+		}
+		c.payouts[id] = payout.Payout
+	}
 	return payout, err
 }

@@ -3,6 +3,9 @@ package api_test
 import (
 	"errors"
 	"net"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -141,6 +144,39 @@ func TestIdleConnectionsDelayNoCall(t *testing.T) {
 		}
 		for _, connection := range idle {
 			_ = connection.Close()
+		}
+	})
+}
+
+func TestPayoutIsDownloadedOnlyIfItHasChanged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rowCount = 4000
+		network, rows := apitest.Start(t, rowCount), make([]ledger.Output, rowCount-1)
+		for index := range rows {
+			rows[index] = ledger.Output{Recipient: uint32(1 + index), Amount: 1}
+		}
+		executeApproved(network, apitest.BuildApproval(ledger.PayoutID{}, rows...))
+		var responseSize atomic.Int64
+		network.ServeFaulty(func(honest http.Handler, writer http.ResponseWriter, request *http.Request) {
+			recorder := httptest.NewRecorder()
+			honest.ServeHTTP(recorder, request)
+			responseSize.Add(int64(recorder.Body.Len()))
+			_, _ = recorder.Body.WriteTo(writer)
+		})
+		client := network.Connect("auditor", "faulty:1")
+		getPayout := func() (api.Payout, int64) {
+			responseSize.Store(0)
+			payout, err := client.GetPayout(t.Context(), ledger.PayoutID{})
+			requireNoError(t, err)
+			return payout, responseSize.Load()
+		}
+		_, firstSize := getPayout()
+		if payout, size := getPayout(); payout.ApprovedCount != rowCount-1 || size > firstSize-rowCount {
+			t.Errorf("the second call has %d rows in %d bytes, expected %d rows without the %d bytes of the first", payout.ApprovedCount, size, rowCount-1, firstSize)
+		}
+		executeApproved(network, ledger.UnsignedTransaction{Kind: ledger.KindClosePayout, ExpirySlot: 100})
+		if payout, _ := getPayout(); !payout.Closed {
+			t.Error("the payout is open after its closure")
 		}
 	})
 }
