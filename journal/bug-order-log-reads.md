@@ -23,3 +23,12 @@ The kept lists were found with a map and a sort, at 20 ns a byte for a log of di
 would charge honest payers, whose two generations take up to 7.7 kB. Accounts with long logs in one range share its 8 MiB, so a thousand of 400 kB give each other one block in 50.
 
 **Tests.** `TestManyAccountsWithFullOrderLogsCannotSlowABlock` replaces the known issue's test and `TestBlockBoundsTheLogReadsOfOneAccount`, whose rule is gone. The others are beside it in `readlimit_test.go`.
+
+**Three free reads, not five.** Five was the number of payments in a packet, which is now three. That cuts what 20,000 such accounts cost by two fifths (derived), and it takes 33,000 to fill a block of 100,000.
+A profile of the `Free` case has 60% in decoding the rows and 22% in comparing them, at 20 ns a row. These would do more, and were not built:
+
+| option | why not |
+|---|---|
+| Decode an account's log once for all its transactions of a block | It halves the time at best, since the comparisons remain. |
+| Charge only the transactions that pass the filter, and give nothing free | The Bloom filter would become a consensus rule, and the 4% of honest payments that pass it could be delayed. |
+| Count each row of a list against the allowance | 384 refusals of one single payment cost half as much, and would stay free. |

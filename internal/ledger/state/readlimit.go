@@ -17,7 +17,7 @@ const (
 	// freeReadSize exceeds two generations of single payments.
 	freeReadSize = 8 << 10
 	// freeReadCount transactions of an account, which fill a packet, get freeReadSize each.
-	freeReadCount = 5
+	freeReadCount = 3
 	// chargedRowSize is the charge for each row of the account's earlier transactions in the block.
 	chargedRowSize = 16
 	// maxChunkReadSize exceeds the charge of any one transaction.
