@@ -12,9 +12,10 @@ import (
 	"github.com/bilvana/mixledger/internal/mixnet/onion"
 )
 
-// guardRoundPercents of the hand-off offset after it has closed its own relay, a guard answers the layers that have
-// arrived. The work of Config.Answer is bounded only per call, so no sender can add a round.
-var guardRoundPercents = [...]time.Duration{10, 25, 45}
+// guardRoundPercents of the hand-off offset separate each of a guard's rounds from the previous one, or from the close of its own
+// relay. A round also waits for layers, so that a late exit finds one unused. The work of Config.Answer is bounded only per
+// call, so no sender can add a round.
+var guardRoundPercents = [...]time.Duration{10, 12, 12, 16, 30}
 
 const (
 	// A round's answers leave guardWorkPercent of the hand-off offset after its start, so that their time does not show
@@ -42,6 +43,7 @@ type guardState struct {
 	// layerCounts counts the layers that each exit has sent.
 	layerCounts chain.ValidatorTable[uint32]
 	roundCount  int
+	lastRoundAt time.Time
 }
 
 // guard answers the queries that other exits relay to this one.
@@ -99,16 +101,20 @@ func (g *guard) handleRequests(now time.Time, from chain.ValidatorID, requests m
 func (g *guard) advanceRounds(now time.Time) time.Time {
 	slot, offset := g.getSlotState(g.currentSlot), g.getParameters().HandoffOffset
 	state := &slot.guard
-	for ; !slot.relay.closedAt.IsZero() && state.roundCount < len(guardRoundPercents); state.roundCount++ {
-		if startAt := slot.relay.closedAt.Add(offset * guardRoundPercents[state.roundCount] / 100); now.Before(startAt) {
-			return startAt
-		}
-		if len(state.pending) > 0 && g.isAnswering.CompareAndSwap(false, true) {
-			// Pages can take long to read, and the last payments of the slot are still arriving.
-			go g.answerRound(g.state.Self, uint32(g.currentSlot), state.pending, now.Add(offset*guardWorkPercent/100))
-			state.pending = make(map[chain.ValidatorID][]*guardItem)
-		}
+	if slot.relay.closedAt.IsZero() || state.roundCount == len(guardRoundPercents) || len(state.pending) == 0 {
+		return time.Time{}
 	}
+	startAt := gridtimer.Latest(slot.relay.closedAt, state.lastRoundAt).Add(offset * guardRoundPercents[state.roundCount] / 100)
+	if now.Before(startAt) {
+		return startAt
+	}
+	departure := now.Add(offset * guardWorkPercent / 100)
+	if !g.isAnswering.CompareAndSwap(false, true) {
+		return departure
+	}
+	// Pages can take long to read, and the last payments of the slot are still arriving.
+	go g.answerRound(g.state.Self, uint32(g.currentSlot), state.pending, departure)
+	state.pending, state.roundCount, state.lastRoundAt = make(map[chain.ValidatorID][]*guardItem), state.roundCount+1, now
 	return time.Time{}
 }
 

@@ -22,9 +22,9 @@ const (
 	// relayLeadPercent of the hand-off offset before its hand-off, an exit relays a slot's last layers. They need not wait
 	// for the exit's delay, so about 0.1% arrive later.
 	relayLeadPercent = 26
-	// maxRelayPercent of the hand-off offset later, the guards' last round is over. Over home links no block is executed
-	// sooner, but over fast ones the exit waits for the guards until then.
-	maxRelayPercent = 55
+	// Until maxRelayPercent of the hand-off offset later, an exit with an executed block waits for missing guards. The votes
+	// on a block that is executed so early take longer than its replies. Once it is committed, minRelayPercent applies.
+	minRelayPercent, maxRelayPercent = 55, 72
 	// An exit also relays whenever relayPacketCount packets have arrived, so that little is left for the end.
 	relayPacketCount = 1500
 )
@@ -42,8 +42,9 @@ type relayState struct {
 	packetCount int
 	pending     map[chain.ValidatorID][]*relayedLayer
 	awaited     map[circuitKey]*relayedLayer
-	// unanswered holds the guards that have sent nothing since their last items.
-	unanswered chain.Bitmap
+	// unanswered holds the guards that have answered fewer items than they were sent, and unansweredCounts the difference.
+	unanswered       chain.Bitmap
+	unansweredCounts chain.ValidatorTable[int]
 	// closedAt is when the last layers were sent, or zero.
 	closedAt time.Time
 }
@@ -117,12 +118,11 @@ func (x *exit) sendLayers(slot uint64) {
 			items[index], layer.answer = layer.item, message.SilentGuardAnswer
 			state.awaited[circuitKey{guard, onion.GetCircuitID(layer.item.Layer[:])}] = layer
 		}
+		*state.unansweredCounts.Get(guard) += len(items)
 		for chunk := range slices.Chunk(items, message.MaxGuardItems) {
+			state.unanswered.Set(guard)
 			x.sendToExit(x.state.Self, guard, message.GuardRequests{Slot: uint32(slot), Items: chunk})
 		}
-	}
-	if state.packetCount > 0 {
-		state.unanswered = guards
 	}
 	state.packetCount = 0
 	clear(state.pending)
@@ -134,7 +134,11 @@ func (x *exit) getRelayDeadline() time.Time {
 	if state.closedAt.IsZero() || state.unanswered.Subtract(x.suspects) == (chain.Bitmap{}) {
 		return time.Time{}
 	}
-	return state.closedAt.Add(x.getParameters().HandoffOffset * maxRelayPercent / 100)
+	percent := time.Duration(maxRelayPercent)
+	if x.state.Proof.Header.Slot == x.currentSlot {
+		percent = minRelayPercent
+	}
+	return state.closedAt.Add(x.getParameters().HandoffOffset * percent / 100)
 }
 
 // sendToExit is safe for concurrent use.
@@ -153,7 +157,10 @@ func (x *exit) handleGuardAnswers(from chain.ValidatorID, answers message.GuardA
 		x.countDrop(dropLateGuardAnswers)
 		return
 	}
-	state.relay.unanswered.Clear(from)
+	count := state.relay.unansweredCounts.Get(from)
+	if *count -= len(answers.Assignments); *count <= 0 {
+		state.relay.unanswered.Clear(from)
+	}
 	for _, assignment := range answers.Assignments {
 		if layer := state.relay.awaited[circuitKey{from, assignment.CircuitID}]; layer != nil {
 			layer.answer = answers.Answers[assignment.AnswerIndex]

@@ -304,3 +304,67 @@ func TestPaddedCountIsRarelyReached(t *testing.T) {
 		}
 	}
 }
+
+// A retransmission or a stalled exit delays the layers by as much. The block is executed early, and committed after the votes.
+func TestLateLayersAreAnsweredBeforeTheCommit(t *testing.T) {
+	for _, delay := range []time.Duration{250 * millisecond, 450 * millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			network := startRelayNetwork(t)
+			network.update(func() {
+				network.getExtraDelay = func(sent sentMessage) time.Duration {
+					if sent.from == exitID && sent.to == guardID {
+						return delay
+					}
+					return 0
+				}
+			})
+			packet, handoff := network.sendToGuard(guardID, testQuery), relaySlot*slotLength+network.Genesis.Parameters.HandoffOffset
+			network.advanceTo(handoff + 200*millisecond)
+			network.getMixer(exitID).SetExecution(chain.Header{Height: network.Proof.Header.Height + 1, Slot: relaySlot}, func([][]byte) [][]byte { return nil })
+			network.advanceTo(handoff + 550*millisecond)
+			network.commitBlock()
+			if network.advanceTo(relaySlot*slotLength + 9*time.Second); !packet.hasGuardAnswer() {
+				t.Errorf("with a delay of %v, the query has no answer", delay)
+			}
+		})
+	}
+}
+
+func TestExitWaitsForAGuardsLastMessage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, packets, answerCount := startRelayNetwork(t), []relayedPacket{}, 0
+		network.update(func() {
+			network.getExtraDelay = func(sent sentMessage) time.Duration {
+				if sent.from != guardID || sent.to != exitID {
+					return 0
+				}
+				answerCount++
+				return time.Duration(answerCount-1) * 200 * millisecond
+			}
+		})
+		for range message.MaxGuardItems + 1 {
+			packets = append(packets, network.sendToGuard(guardID, testQuery))
+		}
+		network.advanceTo(relaySlot*slotLength + network.Genesis.Parameters.HandoffOffset)
+		network.commitBlock()
+		network.advanceTo(relaySlot*slotLength + 9*time.Second)
+		if index := slices.IndexFunc(packets, func(packet relayedPacket) bool { return !packet.hasGuardAnswer() }); index >= 0 {
+			t.Errorf("query %d has no answer", index)
+		}
+	})
+}
+
+func TestLateLayersAddNoRoundToAGuard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := startRelayNetwork(t)
+		requests := message.GuardRequests{Slot: relaySlot, Items: make([]message.GuardItem, 1)}.Encode()
+		for offset := time.Duration(0); offset < 5*time.Second; offset += 50 * millisecond {
+			network.advanceTo(relaySlot*slotLength + offset)
+			network.getMixer(guardID).HandleMessage(otherGuardID, requests)
+		}
+		sent := slices.DeleteFunc(listSent[message.GuardAnswers](network, guardID), func(sent sentMessage) bool { return sent.to != otherGuardID })
+		if len(sent) != len(guardRoundPercents) {
+			t.Errorf("the guard has answered %d times, expected %d", len(sent), len(guardRoundPercents))
+		}
+	})
+}
