@@ -10,11 +10,15 @@ import (
 
 // arrivalsReading is a reading of the incoming payments that verified arrivals have started.
 type arrivalsReading struct {
-	// Page grows backwards with each page of the reading.
-	ledger.Arrivals
-	header chain.Header
 	// packet is the one that the arrivals answer, and incomingFrom is that of queryState before them.
 	packet, incomingFrom uint64
+	isSuperseded         bool
+	// followsBacklog is set if the previous answer had left entries unread too.
+	followsBacklog bool
+	// isConclusive is set if a statement would tell nothing more about the balance and the sent history at that height.
+	isConclusive bool
+	// applyLater, unless it is nil, starts the reading of the latest arrivals that have come during this one.
+	applyLater func() error
 }
 
 // handleArrivals processes an answer with incoming payments after those that the query names.
@@ -55,59 +59,69 @@ func (w *wallet) distrustIncomingEnd(end ledger.Checkpoint) {
 func (w *wallet) applyArrivals(packet uint64, header certifiedHeader, arrivals *ledger.Arrivals) error {
 	entries, end := arrivals.Page.Received, arrivals.Page.ComputeEnd()
 	end.Height = entries[len(entries)-1].Height
-	if err := w.holdHistories(header, nil, &end, nil); err != nil || w.queries.incomingCursor != nil || end.Count <= w.account.IncomingCount {
+	if err := w.holdHistories(header, nil, &end, nil); err != nil || end.Count <= w.account.IncomingCount {
 		return err
 	}
-	state, networkTime := &w.queries, w.config.Network.genesis.GetSlotStart(header.proof.Header.Slot)
-	reading := &arrivalsReading{*arrivals, header.proof.Header, packet, state.incomingFrom}
-	hasGap := arrivals.Page.Start.Count > w.account.IncomingCount
-	isCredited := !hasGap && w.creditArrivals(&reading.header, arrivals)
-	w.clock.addAnchor(clockAnchor{arrivals.Height, header.proof.Header.Slot})
+	state, proven := &w.queries, &header.proof.Header
+	isAdopted := w.adoptBalance(proven, arrivals.Balance, false, arrivals.SentCount)
+	if state.incomingCursor != nil {
+		if state.arrivals != nil {
+			w.listReceived(entries)
+			state.arrivals.applyLater = func() error { return w.applyArrivals(packet, header, arrivals) }
+		}
+		return nil
+	}
+	reading := &arrivalsReading{
+		packet: packet, incomingFrom: state.incomingFrom, isSuperseded: arrivals.IsSuperseded, followsBacklog: state.isBehind,
+		isConclusive: isAdopted && w.account.Balance.Known && arrivals.SentCount <= w.book.ProvenCount,
+	}
+	w.clock.addAnchor(clockAnchor{proven.Height, proven.Slot})
 	if w.startSearch(end, arrivals.Height); w.failure != nil {
 		return w.failure
 	}
-	state.isBehind = arrivals.IsSuperseded || hasGap
-	w.startIncomingReading(packet, end, arrivals.Height, networkTime)
-	if hasGap && state.incomingCursor != nil {
-		state.arrivals, reading.Page = reading, ledger.Page{Start: end}
-		w.applyReceivedPage(packet, &arrivals.Page)
-	} else {
-		w.applyReceivedPage(packet, &arrivals.Page)
-		w.endArrivals(reading, isCredited)
-	}
+	state.isBehind = arrivals.IsSuperseded || arrivals.Page.Start.Count > w.account.IncomingCount
+	w.startIncomingReading(packet, end, arrivals.Height, w.config.Network.genesis.GetSlotStart(proven.Slot))
+	state.arrivals = reading
+	w.applyReceivedPage(packet, &arrivals.Page)
+	w.endArrivals()
 	return w.failure
 }
 
-// extendArrivals takes a verified page that ends at the cursor. If that closes the gap before the arrivals which started the
-// reading, it credits all their entries with creditArrivals.
-func (w *wallet) extendArrivals(page *ledger.Page) (isGapClosed, isCredited bool) {
-	reading := w.queries.arrivals
-	if reading == nil {
-		return false, false
+// endArrivals ends the requests that a finished arrivalsReading answers, and keeps the others.
+func (w *wallet) endArrivals() {
+	state, reading := &w.queries, w.queries.arrivals
+	if reading == nil || state.incomingCursor != nil {
+		return
 	}
-	reading.Page = ledger.Page{Start: page.Start, Received: slices.Concat(page.Received, reading.Page.Received)}
-	if page.Start.Count > w.account.IncomingCount {
-		return false, false
-	}
-	return true, w.creditArrivals(&reading.header, &reading.Arrivals)
-}
-
-// endArrivals ends the requests that reading answers, and keeps the others.
-func (w *wallet) endArrivals(reading *arrivalsReading, isCredited bool) {
-	state := &w.queries
 	state.arrivals = nil
 	// A seller who is paid in every block gets no statement unless it asks for one.
-	isAnswer := isCredited && !state.needsStatement
+	isAnswer := reading.isConclusive && !state.needsStatement
 	if state.needsStatement {
-		state.uncreditedCount = maxUncredited
+		state.inconclusiveCount = maxInconclusive
 	} else if !isAnswer && state.balanceFrom != 0 {
-		state.uncreditedCount++
+		state.inconclusiveCount++
 	}
-	if !isAnswer || reading.IsSuperseded || reading.packet < reading.incomingFrom {
+	if !isAnswer || reading.isSuperseded || reading.packet < reading.incomingFrom {
 		state.incomingFrom = max(state.incomingFrom, reading.incomingFrom)
 	} else {
-		state.balanceFrom, state.uncreditedCount = 0, 0
+		state.balanceFrom, state.inconclusiveCount = 0, 0
 	}
+	if reading.applyLater != nil {
+		_ = reading.applyLater() // Recorded in w.failure.
+	}
+}
+
+// isGapRequested reports whether the latest query has asked for the entries below the cursor of an arrivalsReading. Its answer
+// cannot change the next packet, which therefore asks for newer arrivals. Without a lasting backlog it
+// asks for the gap again, in case that answer is lost.
+func (w *wallet) isGapRequested() bool {
+	index := slices.IndexFunc(w.packets.sent, func(sent *sentRequest) bool { return sent.packet == w.queries.lastPacket })
+	if w.queries.arrivals == nil || !w.queries.arrivals.followsBacklog || index < 0 || w.packets.sent[index].query == nil {
+		return false
+	}
+	sent, cursor := w.packets.sent[index], w.queries.incomingCursor
+	isBacklogQuery := sent.query.Kind == ledger.QueryArrivals && sent.hasSelector && sent.packet == w.queries.arrivals.packet+1
+	return isBacklogQuery || sent.query.Kind == ledger.QueryReceived && sent.query.End == cursor.end
 }
 
 // applyBacklog offers the entries of queryState.backlog below the cursor as the next page, once they reach the cursor.

@@ -9,15 +9,10 @@ import (
 )
 
 // Invariant: Balance.Amount is the ledger's balance at Balance.Height, less the own payments that are proven to follow it.
-// Statements, sealed balances and arrivals advance the height in any order, since the wallet records those payments.
+// Statements, sealed balances and arrivals each prove a balance, and may come in any order, since the wallet records those payments.
 
-const (
-	// maxDebits covers two transactions in each of the 32 blocks for which an exit serves a statement's second part.
-	maxDebits = 64
-	// maxStatementAge is the number of blocks after a statement for which arrivals alone keep the balance current. They do
-	// not prove whether the account is frozen.
-	maxStatementAge = 60
-)
+// maxDebits covers two transactions in each of the 32 blocks for which an exit serves a statement's second part.
+const maxDebits = 64
 
 // debitLog holds the latest own sent entries that Balance.Amount has subtracted.
 type debitLog struct {
@@ -41,16 +36,6 @@ func (l *debitLog) addDebit(added debit) {
 func (l *debitLog) trimBefore(index uint64) {
 	l.FirstIndex = max(l.FirstIndex, index)
 	l.Debits = slices.DeleteFunc(l.Debits, func(recorded debit) bool { return recorded.Index < l.FirstIndex })
-}
-
-// hasEntries reports whether the log has every sent entry from startIndex up to endIndex.
-func (l *debitLog) hasEntries(startIndex, endIndex uint64) bool {
-	for _, recorded := range l.Debits {
-		if recorded.Index < endIndex {
-			startIndex++
-		}
-	}
-	return startIndex == endIndex
 }
 
 func (b *Balance) subtract(amount uint64) {
@@ -83,21 +68,15 @@ func (w *wallet) adoptBalance(header *chain.Header, amount uint64, isFrozen bool
 		return header.Height < balance.Height
 	}
 	balance.Known, balance.Amount, balance.Frozen = true, amount, isFrozen
-	w.advanceBalance(header, sentCount)
+	balance.Height, balance.Time = header.Height, w.config.Network.genesis.GetSlotStart(header.Slot)
+	w.account.BalanceSentCount = sentCount
+	log.trimBefore(sentCount)
 	for _, later := range log.Debits {
 		balance.subtract(later.Amount)
 	}
-	return true
-}
-
-// advanceBalance dates the balance by header, after whose block the sent history has sentCount entries.
-func (w *wallet) advanceBalance(header *chain.Header, sentCount uint64) {
-	account := &w.account
-	account.Balance.Height, account.Balance.Time = header.Height, w.config.Network.genesis.GetSlotStart(header.Slot)
-	account.BalanceSentCount = sentCount
-	account.DebitLog.trimBefore(sentCount)
 	w.clock.addAnchor(clockAnchor{header.Height, header.Slot})
 	w.stageAccount()
+	return true
 }
 
 // adoptSealedBalance takes the balance from a verified proof of an own entry, if the wallet has the view key that sealed it.
@@ -107,29 +86,4 @@ func (w *wallet) adoptSealedBalance(header *chain.Header, proof *ledger.AccountP
 		amount, isFrozen := proof.Item.OpenBalance(header.AccountRoot, w.viewKey)
 		w.adoptBalance(header, amount, isFrozen, proof.Sent.Count)
 	}
-}
-
-// creditArrivals advances the balance to arrivals, which header proves, and reports whether it is then known at that height or later.
-func (w *wallet) creditArrivals(header *chain.Header, arrivals *ledger.Arrivals) bool {
-	account, balance := &w.account, &w.account.Balance
-	if !balance.Known || arrivals.Height > account.ViewKeyHeight+maxStatementAge || balance.Height < account.IncomingHeight {
-		return false
-	}
-	if arrivals.Height <= balance.Height {
-		return true
-	}
-	if !account.DebitLog.hasEntries(account.BalanceSentCount, arrivals.SentCount) {
-		return false // A carried code or another wallet may have paid since the balance was proven.
-	}
-	for _, entry := range arrivals.Page.Received {
-		switch {
-		case entry.Height <= balance.Height:
-		case entry.Sender == ledger.RedemptionAccount || entry.Sender == ledger.ReversalAccount:
-			balance.subtract(entry.Amount)
-		default:
-			balance.Amount += entry.Amount
-		}
-	}
-	w.advanceBalance(header, arrivals.SentCount)
-	return balance.Known
 }

@@ -130,3 +130,16 @@ func TestRequestsOfAWalletThatKeepsPayingComplete(t *testing.T) {
 		}
 	}
 }
+
+// The funding of a payout changes the balance of account 0, and neither of its histories.
+func TestArrivalsDoNotHideTheFundingOfAPayout(t *testing.T) {
+	runWithAccounts(t, largeAccountCount, func(n *testNetwork) {
+		seller, buyer := n.connectPhone(0, lossless).checkBalance(), n.connectPhone(1, lossless)
+		seller.readIncoming()
+		n.dropStatements()
+		n.ApprovePayout(ledger.PayoutID{1}, 2, []ledger.Output{{Recipient: 3, Amount: 5000}})
+		buyer.payAndConfirm("sale", newOutput(0, 100))
+		seller.readIncoming()
+		seller.expectBalance(openingBalance - 5000 + 100)
+	})
+}

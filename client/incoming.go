@@ -103,11 +103,20 @@ func (w *wallet) pruneIncoming() {
 	}
 }
 
+// findHistoryStart returns the index of the oldest of the latest Config.HistoryLimit received entries that the wallet knows of.
+func (w *wallet) findHistoryStart() uint64 {
+	count := w.queries.incomingEnd.Count
+	if len(w.incoming) > 0 {
+		count = max(count, w.incoming[0].Index+1)
+	}
+	return count - min(count, uint64(w.config.HistoryLimit))
+}
+
 // moveIncomingCursor continues at cursor, or ends the request if no entry before it is missing. No such entry is above
 // maxHeight.
 func (w *wallet) moveIncomingCursor(cursor pageCursor, maxHeight uint64) {
 	state := &w.queries
-	knownEnd := state.incomingEnd.Count - min(state.incomingEnd.Count, uint64(w.config.HistoryLimit))
+	knownEnd := w.findHistoryStart()
 	for _, entry := range slices.Backward(w.incoming) {
 		if entry.Index == knownEnd {
 			knownEnd++
@@ -137,14 +146,23 @@ func (w *wallet) applyReceivedPage(packet uint64, page *ledger.Page) {
 	if cursor := w.queries.incomingCursor; cursor == nil || len(page.Received) == 0 || !page.Verify(cursor.end) {
 		return
 	}
+	w.listReceived(page.Received)
+	w.moveIncomingCursor(pageCursor{end: page.Start, packet: cmp.Or(packet, w.packets.last)}, page.Received[0].Height)
+	w.endArrivals()
+	w.applyBacklog(packet)
+}
+
+// listReceived adds verified entries to the incoming payments.
+func (w *wallet) listReceived(entries []ledger.ReceivedEntry) {
 	header, _ := w.link.GetLatestHeader()
 	w.clock.addAnchor(clockAnchor{header.Height, header.Slot})
 	readBlockTime := w.account.Balance.Time
 	if header.Height > w.account.Balance.Height {
 		readBlockTime = w.config.Network.genesis.GetSlotStart(header.Slot)
 	}
-	for _, entry := range page.Received {
-		if entry.Index < w.account.IncomingCount && entry.Index+uint64(w.config.HistoryLimit) < w.queries.incomingEnd.Count {
+	historyStart := w.findHistoryStart()
+	for _, entry := range entries {
+		if entry.Index < min(w.account.IncomingCount, historyStart) {
 			continue // A pruned payment does not return, so a caller may forget what it was used for.
 		}
 		incoming := IncomingPayment{Index: entry.Index, Amount: entry.Amount, Height: entry.Height}
@@ -163,12 +181,6 @@ func (w *wallet) applyReceivedPage(packet uint64, page *ledger.Page) {
 	w.incoming = slices.CompactFunc(w.incoming, func(a, b IncomingPayment) bool { return a.Index == b.Index })
 	w.pruneIncoming()
 	w.stage(incomingKey, encodeRecord(w.incoming))
-	isGapClosed, isCredited := w.extendArrivals(page)
-	w.moveIncomingCursor(pageCursor{end: page.Start, packet: cmp.Or(packet, w.packets.last)}, page.Received[0].Height)
-	if reading := w.queries.arrivals; reading != nil && (isGapClosed || w.queries.incomingCursor == nil) {
-		w.endArrivals(reading, isCredited)
-	}
-	w.applyBacklog(packet)
 }
 
 func classifyReceived(entry ledger.ReceivedEntry) (kind IncomingKind, sender Account) {

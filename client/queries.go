@@ -17,8 +17,8 @@ const (
 	pageTimeoutPackets = 8
 	// incomingQueryPeriod gives any query one packet in this many while transactions are queued.
 	incomingQueryPeriod = 4
-	// maxUncredited is the number of arrivals that may delay a statement.
-	maxUncredited = 4
+	// maxInconclusive is the number of arrivals that may delay a statement.
+	maxInconclusive = 4
 	// arrivalsHeightStep is the precision of the height in a ledger.QueryArrivals.
 	arrivalsHeightStep = ledger.ArrivalsLifetime / 3
 )
@@ -45,9 +45,9 @@ type queryState struct {
 	isRequestedByCode bool
 	// needsStatement is set by RequestBalance, which arrivals do not answer.
 	needsStatement bool
-	// uncreditedCount counts the arrivals that have not answered balanceFrom. From maxUncredited on, the query asks for a
+	// inconclusiveCount counts the arrivals that have not answered balanceFrom. From maxInconclusive on, the query asks for a
 	// statement alone. Arrivals then continue the reading, which is faster than pages.
-	uncreditedCount int
+	inconclusiveCount int
 	// isBehind is set while the last answer has shown unread incoming payments. Their queries are then urgent, since the
 	// backlog grows while they wait.
 	isBehind bool
@@ -99,6 +99,8 @@ type plannedQuery struct {
 	query *ledger.Query
 	// isUrgent gives the query every other packet, since payments wait for its answer or a backlog grows.
 	isUrgent bool
+	// takesRepeats gives the query each packet that would only repeat own payments, whose first sending rarely fails.
+	takesRepeats bool
 }
 
 // RequestBalance asks for a proof of the account in the next payload packets. It returns at
@@ -180,13 +182,18 @@ func (w *wallet) newBalanceQuery() *ledger.Query {
 // newIncomingQuery returns the query that starts a reading of the incoming payments. It names what the wallet has read, so that
 // an exit reads blocks only for a new entry, and can prove that in one answer.
 func (w *wallet) newIncomingQuery() *ledger.Query {
-	known := ledger.Checkpoint{Count: w.account.IncomingCount, Accumulator: w.account.IncomingAccumulator, Height: w.queries.arrivalsHeight}
-	if w.queries.uncreditedCount >= maxUncredited {
+	known := ledger.Checkpoint{Count: w.account.IncomingCount, Accumulator: w.account.IncomingAccumulator}
+	if w.queries.inconclusiveCount >= maxInconclusive {
 		return w.newBalanceQuery()
 	}
 	if known.Count > 0 && known.Accumulator == (chain.Hash{}) {
 		return w.newQuery(ledger.QueryReceived, ledger.Checkpoint{})
 	}
+	return w.newArrivalsQuery(known)
+}
+
+func (w *wallet) newArrivalsQuery(known ledger.Checkpoint) *ledger.Query {
+	known.Height = w.queries.arrivalsHeight
 	return w.newQuery(ledger.QueryArrivals, known)
 }
 
@@ -202,17 +209,19 @@ func (w *wallet) planQuery() plannedQuery {
 func (w *wallet) findMostUrgentQuery(mayServeOrders, mayServeRequests, mayReadAhead bool) plannedQuery {
 	switch state := &w.queries; {
 	case !w.book.Synchronized:
-		return plannedQuery{w.newBalanceQuery(), true}
+		return plannedQuery{query: w.newBalanceQuery(), isUrgent: true}
 	case state.scan != nil:
-		return plannedQuery{w.newQuery(ledger.QuerySent, state.scan.page.Start), true}
+		return plannedQuery{query: w.newQuery(ledger.QuerySent, state.scan.page.Start), isUrgent: true}
 	case w.account.NeedsScan || mayServeOrders && w.book.NeedsHistory():
-		return plannedQuery{w.newQuery(ledger.QuerySent, ledger.Checkpoint{}), true}
+		return plannedQuery{query: w.newQuery(ledger.QuerySent, ledger.Checkpoint{}), isUrgent: true}
 	case mayReadAhead && w.canReadList():
-		return plannedQuery{w.newQuery(ledger.QuerySent, w.listReader.Cursor), true}
+		return plannedQuery{query: w.newQuery(ledger.QuerySent, w.listReader.Cursor), isUrgent: true}
+	case mayServeRequests && state.incomingCursor != nil && w.isGapRequested():
+		return plannedQuery{query: w.newArrivalsQuery(state.incomingEnd), isUrgent: state.isBehind, takesRepeats: true}
 	case mayServeRequests && state.incomingCursor != nil:
-		return plannedQuery{w.newQuery(ledger.QueryReceived, state.incomingCursor.end), state.isBehind}
+		return plannedQuery{query: w.newQuery(ledger.QueryReceived, state.incomingCursor.end), isUrgent: state.isBehind, takesRepeats: true}
 	case mayServeRequests && (state.incomingFrom != 0 || state.isRequestedByCode):
-		return plannedQuery{w.newIncomingQuery(), state.isBehind}
+		return plannedQuery{query: w.newIncomingQuery(), isUrgent: state.isBehind, takesRepeats: true}
 	case mayServeRequests && state.isRequested():
 		return plannedQuery{query: w.newBalanceQuery()}
 	case mayReadAhead && w.findActiveSearch() != nil:
@@ -295,10 +304,10 @@ func (w *wallet) advanceQueries(packet uint64, statement *ledger.Statement, netw
 		state.nextIncomingFrom = state.incomingFrom // An earlier session's statement is read, and the request remains.
 	}
 	startsReading := (isRequestedByCode || state.incomingFrom != 0 && (packet == 0 || packet >= state.incomingFrom)) && state.incomingCursor == nil &&
-		statement.Height >= w.account.IncomingHeight && (state.uncreditedCount < maxUncredited || isRequestedByCode)
+		statement.Height >= w.account.IncomingHeight && (state.inconclusiveCount < maxInconclusive || isRequestedByCode)
 	endsBalanceRequest := state.balanceFrom != 0 && packet >= state.balanceFrom
 	if endsBalanceRequest {
-		state.balanceFrom, state.uncreditedCount, state.needsStatement = 0, 0, false
+		state.balanceFrom, state.inconclusiveCount, state.needsStatement = 0, 0, false
 	}
 	if startsReading || endsBalanceRequest && state.incomingFrom == 0 && w.fork.Read.Count > 0 && !w.config.Offline {
 		w.startSearch(statement.Received, statement.Height)

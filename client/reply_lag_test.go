@@ -2,11 +2,13 @@ package client
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"fmt"
 	"testing"
 
 	"pgregory.net/rapid"
 
+	"github.com/bilvana/mixledger/internal/lab/phonenet"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 )
@@ -72,6 +74,48 @@ func checkReplyLag(t *testing.T, network modelNetwork) {
 			}
 			if twins[0].wallet.book.IsReplaced { // A replaced wallet signs nothing, whenever it has learned that.
 				return
+			}
+		}
+	})
+}
+
+// The twins watch a sale, are paid more often than an answer has room for, and also pay.
+func TestSellersPacketDoesNotDependOnTheReplyToThePreviousOne(t *testing.T) {
+	t.Parallel()
+	network, buyerSeed := newModelNetwork(t, largeAccountCount), phonenet.GetAccountSeed(1)
+	checkModel(t, func(t *rapid.T) {
+		m := newAccountModel(t, network)
+		defer m.closeWallets()
+		prompt := m.addWallet(Credentials{Enrolled: true}, nil)
+		twins, deliverLateReply := []*modelWallet{prompt, m.addWallet(prompt.credentials, prompt)}, func() {}
+		sale := ledger.UnsignedTransaction{Kind: ledger.KindPayment, Account: 1, Outputs: []ledger.Output{{Amount: 1000}}}
+		for slot := range 14 {
+			order := Order{Key: fmt.Sprint(slot), Outputs: buildList(rapid.SampledFrom([]int{0, 0, 0, 1}).Draw(t, "rows"), 5)}
+			var number uint64
+			var requests [2][]byte
+			for index, w := range twins {
+				_, _ = w.Pay(order)
+				m.ledger.require(w.RequestIncoming())
+				w.wallet.submitRequest(func(packet uint64, request []byte) { number, requests[index] = packet, request })
+			}
+			if !bytes.Equal(requests[0], requests[1]) {
+				t.Fatalf("packet %d is %x after a prompt reply, and %x after a late one", number, requests[0], requests[1])
+			}
+			deliverLateReply()
+			request, _ := ledger.DecodeRequest(requests[0])
+			transactions := request.Submission.Transactions
+			for range rapid.SampledFrom([]int{16, 0, 2, 9}).Draw(t, "sales") {
+				sale.Sequence++
+				sale.Orders = []ledger.OrderPart{{ID: ledger.OrderID{1, byte(sale.Sequence)}, RowCount: 1}}
+				signed, err := sale.Sign(network.genesis.ID(), ed25519.NewKeyFromSeed(buyerSeed[:]))
+				m.ledger.require(err)
+				transactions = append(transactions, signed)
+			}
+			m.ledger.saveBlock(transactions...)
+			answer := m.ledger.state.AnswerBatch([]ledger.Request{request}, m.ledger, message.AnswerSize)[0]
+			if deliverLateReply = func() {}; answer != nil && rapid.IntRange(0, 6).Draw(t, "loss") < 6 {
+				m.ledger.require(twins[0].wallet.handleAnswer(number, answer))
+				deliverLateReply = func() { m.ledger.require(twins[1].wallet.handleAnswer(number, answer)) }
 			}
 		}
 	})

@@ -83,9 +83,10 @@ func (w *wallet) buildRequest() (request []byte) {
 	if !w.book.IsStopped(packet) && !isUrgent && !isHalted {
 		w.book.CancelFailed(packet)
 		items = w.outbox.Fill(packet, w.getCapacity, outbox.Source{
-			HasUnsigned: func() bool { return !w.isInOutage() && w.book.HasUnsigned(packet) },
-			IsPaused:    w.areOrdersDelayed(),
-			DelayedIDs:  w.listDelayedSequences(),
+			HasUnsigned:   func() bool { return !w.isInOutage() && w.book.HasUnsigned(packet) },
+			IsPaused:      w.areOrdersDelayed(),
+			YieldsRepeats: planned.takesRepeats,
+			DelayedIDs:    w.listDelayedSequences(),
 			SignItems: func(freeBytes, repeatBytes int) []outbox.Item {
 				return w.book.SignQueued(packet, freeBytes, repeatBytes)
 			},

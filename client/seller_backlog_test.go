@@ -81,7 +81,10 @@ func TestBusySellerWhoAlsoPaysKeepsUp(t *testing.T) {
 	for _, test := range []struct {
 		workload sellerWorkload
 		maxWait  int
-	}{{sellerWorkload{[]int{1, 5, 2, 0, 6, 3, 4}, 3}, 7}, {sellerWorkload{[]int{5}, 3}, 7}, {sellerWorkload{[]int{7}, 0}, 2}} {
+	}{
+		{sellerWorkload{[]int{1, 5, 2, 0, 6, 3, 4}, 3}, 4}, {sellerWorkload{[]int{5}, 3}, 4}, {sellerWorkload{[]int{6}, 3}, 4},
+		{sellerWorkload{[]int{3}, 2}, 2}, {sellerWorkload{[]int{7}, 0}, 2},
+	} {
 		t.Run(fmt.Sprint(test.workload), func(t *testing.T) {
 			runLargeNetwork(t, func(n *largeNetwork) {
 				if wait := slices.Max(n.measureSellerWaits(test.workload)); wait > test.maxWait {
@@ -90,6 +93,23 @@ func TestBusySellerWhoAlsoPaysKeepsUp(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSellerWithALastingBacklogAsksForNewerPaymentsBesideItsGaps(t *testing.T) {
+	runLargeNetwork(t, func(n *largeNetwork) {
+		waits := n.measureSellerWaits(sellerWorkload{[]int{10}, 0})
+		if wait := slices.Max(waits[len(waits)/2:]); wait > 5 {
+			n.t.Errorf("a payment is listed after %d slots, expected at most 5", wait)
+		}
+	})
+}
+
+func TestOwnPaymentOfAWatchingSellerTakesOnePacket(t *testing.T) {
+	runLargeNetwork(t, func(n *largeNetwork) {
+		if wait := slices.Max(n.measureSellerWaits(sellerWorkload{[]int{1}, 5})); wait > 2 {
+			n.t.Errorf("a payment is listed after %d slots, expected at most 2", wait)
+		}
+	})
 }
 
 // Each own payment executes between the two parts of a statement, whose balance is then outdated. Those parts and the
@@ -156,7 +176,7 @@ func TestSellerReadsTheNewestOfABacklogFirstAndCreditsEachOnce(t *testing.T) {
 					if listed := seller.ListIncoming(); len(listed) == 0 || len(listed) == paymentCount || listed[0].Index != paymentCount-1 {
 						n.t.Errorf("the first answer lists %+v, expected only the newest payments", listed)
 					}
-					seller.expectBalance(openingBalance)
+					seller.expectBalance(openingBalance + 1000*paymentCount)
 				}
 				if count := n.countSlots(start, func() bool { return !seller.GetBalance().QueryPending }); count != test.expectedSlots {
 					n.t.Errorf("the reading took %d slots, expected %d", count, test.expectedSlots)
@@ -169,17 +189,6 @@ func TestSellerReadsTheNewestOfABacklogFirstAndCreditsEachOnce(t *testing.T) {
 			})
 		})
 	}
-}
-
-// The wallet asks for no newer payment while it reads the pages of a gap.
-func TestKnownIssueBusySellerWhoAlsoPaysFallsBehind(t *testing.T) {
-	runLargeNetwork(t, func(n *largeNetwork) {
-		var violation error
-		if wait := slices.Max(n.measureSellerWaits(sellerWorkload{[]int{6}, 3})); wait > 4 {
-			violation = fmt.Errorf("a payment is listed after %d slots, expected at most 4", wait)
-		}
-		knownissue.ExpectFailure(n.t, violation)
-	})
 }
 
 func TestKnownIssueSellerWaitsOver15SecondsAfterALostReply(t *testing.T) {

@@ -177,14 +177,14 @@ type Payment struct {
 	AmendedKey string `json:"amended_key,omitempty"`
 }
 
-// Balance is the account's state as last proven against a certified header, less the payments proven since. The proof of an
-// incoming payment adds its amount and advances Height if it also proves that the account has sent no other payment since.
+// Balance is the account's state as last proven against a certified header, less the payments proven since. The proof of a
+// direct payment to the account also proves that state.
 type Balance struct {
 	// Known is false until the first proof.
 	Known bool `json:"known"`
 	// Account is zero until a wallet that is restored without a grant has its first proof.
 	Account Account `json:"account"`
-	// AccountCount is the number of accounts at Height. A recipient whose index is not below it was unknown then.
+	// AccountCount is the number of accounts at the latest statement. A recipient whose index is not below it was unknown then.
 	AccountCount uint32 `json:"account_count"`
 	Amount       uint64 `json:"amount"`
 	Frozen       bool   `json:"frozen"`

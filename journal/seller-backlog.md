@@ -58,8 +58,32 @@ The scenario with the seeds 1, 2 and 3. The machine's load was 70 to 200 and the
 Urgent queries take every other packet whenever the last answer had a new payment. They are in the commit "Show a busy seller the newest arrivals first".
 With rules 1 and 2, in runs side by side, they delayed the payers and left no fewer payments unseen, so they are removed.
 
+## A second pass
+
+Traces of a seller with random arrivals and own payments showed four more causes.
+
+| cause | rule |
+|---|---|
+| An own payment took two packets, the second being its blind repeat. Queries then had to displace new payments, which gave the payers a p99 of 17.5 s. | A query for incoming payments takes each packet that would only repeat own payments. A lost payment of such a phone costs two slots and not one. Carried payments keep their repeats. |
+| A seller who is paid in every block needed a statement every 60 blocks, and after own payments in large blocks. That took three packets. | [Arrivals prove the balance](bug-stale-balance.md#arrivals-hid-the-funding-of-a-payout), which replaces rule 3. |
+| Arrivals that came while a gap was open were discarded. | They are listed at once, and their reading follows the open one. |
+| After a gap, the third packet asked for a page that the backlog had just made needless. Three slots then accumulated, which made the next gap. | While gaps recur, the packet after a gap's query asks for newer arrivals. Doing so after a first gap too made a lost backlog cost two slots. |
+
+Payments that are listed one slot after their block, and the longest wait in slots. The arrivals are Poisson, in three runs of 98 slots in virtual time, with the room of depth 11.
+
+| arrivals a slot; own payments a slot | before | the first rule | without the last rule | all four |
+|---|---|---|---|---|
+| 1; none | 99%, 3 | 99%, 3 | | 100%, 1 |
+| 3; none | 94%, 8 | 94%, 8 | 99%, 3 | 99%, 3 |
+| 6; none | 31%, 8 | 31%, 8 | 31%, 6 | 50%, 5 |
+| 1; 0.3 | 53%, 5 | 69%, 5 | | 71%, 5 |
+| 3; 0.3 | 39%, 9 | 54%, 9 | 58%, 6 | 64%, 6 |
+| 6; 0.3 | 18%, over 11 | 19%, over 11 | 20%, over 11 | 32%, 11 |
+
+Own payments that lost a slot to a query fell from 11 to 2 of 96, at one arrival a slot. With six arrivals a slot and an own payment in every third, the longest wait fell from 9 slots to 4, so
+`TestKnownIssueBusySellerWhoAlsoPaysFallsBehind` is now a case of `TestBusySellerWhoAlsoPaysKeepsUp`, with the same limit. [seller-wait.md](seller-wait.md) has the benchmark's runs.
+
 ## What stands in the way
 
-- While it reads the pages of a gap, the wallet asks for no newer payment. That needs a second cursor.
-- A seller who keeps paying has one packet in four for queries, and a lost reply costs it four slots.
-- The guard answers from the previous block, so any packet without an answer misses the 15 s.
+- A proven answer and a backlog together hold 26 entries. A seller who keeps 70% of its packets for queries can thus read nine a slot at best, and waits for minutes near that rate.
+- Only the oldest gap is asked for. A page takes two packets to change the query, so a later gap waits up to five slots.

@@ -61,11 +61,22 @@ func (i *SentItem) OpenBalance(accountRoot chain.Hash, viewKey ViewKey) (balance
 	return plaintext &^ frozenBit, plaintext&frozenBit != 0
 }
 
-// AppendReceivedItem appends the preimage for an account whose received chain has count entries after the block, and whose
-// sent chain has sentCount.
-func AppendReceivedItem(buffer []byte, account uint32, count, sentCount uint64) []byte {
+// PayeeState is what a received item proves of its account beside the received chain. The account is not frozen, since a
+// block's freezes precede its payments.
+type PayeeState struct {
+	// SentCount is the length of the sent chain.
+	SentCount uint64
+	Balance   uint64
+}
+
+func (s PayeeState) appendTo(buffer []byte) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(buffer, s.SentCount), s.Balance)
+}
+
+// AppendReceivedItem appends the preimage for an account that has count received entries and state after the block.
+func AppendReceivedItem(buffer []byte, account uint32, count uint64, state PayeeState) []byte {
 	buffer = binary.BigEndian.AppendUint32(append(buffer, itemReceived), account)
-	return binary.AppendUvarint(binary.AppendUvarint(buffer, count), sentCount)
+	return state.appendTo(binary.AppendUvarint(buffer, count))
 }
 
 // expandHeight returns the height with lowByte that is nearest to nearHeight.
@@ -232,8 +243,7 @@ func (c *Confirmation) CompletePage(page Page) {
 type Arrivals struct {
 	Height uint64
 	Path   merkle.ItemPath
-	// SentCount is the length of the account's sent chain at Height.
-	SentCount uint64
+	PayeeState
 	// Page starts at Query.End, which is not sent, unless HasStart is set.
 	Page Page
 	// HasStart is set if Page holds only the newest of the entries after Query.End.
@@ -245,7 +255,7 @@ type Arrivals struct {
 // AppendTo appends the binary form, which is not self-delimiting. An entry has 1 + its age in blocks in place of its height.
 func (a *Arrivals) AppendTo(buffer []byte) []byte {
 	kind := setFlag(setFlag(answerArrivals, arrivalsAreSuperseded, a.IsSuperseded), arrivalsHaveStart, a.HasStart)
-	buffer = binary.AppendUvarint(a.Path.AppendTo(append(buffer, kind, byte(a.Height))), a.SentCount)
+	buffer = a.appendTo(a.Path.AppendTo(append(buffer, kind, byte(a.Height))))
 	if start := &a.Page.Start; a.HasStart {
 		buffer = append(binary.AppendUvarint(binary.AppendUvarint(buffer, start.Count), a.Height-start.Height), start.Accumulator[:]...)
 	}
@@ -270,7 +280,7 @@ func DecodeArrivals(data []byte, start Checkpoint, nearHeight uint64) (*Arrivals
 	}
 	arrivals := &Arrivals{Height: expandHeight(reader.Uint8(), nearHeight), IsSuperseded: kind&arrivalsAreSuperseded != 0}
 	arrivals.Path.ReadFrom(reader)
-	arrivals.SentCount = reader.Uvarint()
+	arrivals.PayeeState = PayeeState{SentCount: reader.Uvarint(), Balance: reader.Uvarint()}
 	if arrivals.HasStart = kind&arrivalsHaveStart != 0; arrivals.HasStart {
 		start.Count = reader.Uvarint()
 		start.Height = arrivals.Height - reader.Uvarint()
@@ -294,6 +304,6 @@ func DecodeArrivals(data []byte, start Checkpoint, nearHeight uint64) (*Arrivals
 // Verify reports whether the received chain of account ends with Page, in the state with accountRoot.
 func (a *Arrivals) Verify(accountRoot chain.Hash, account uint32) bool {
 	end := a.Page.ComputeEnd()
-	digest := sha256.Sum256(AppendReceivedItem(nil, account, end.Count, a.SentCount))
+	digest := sha256.Sum256(AppendReceivedItem(nil, account, end.Count, a.PayeeState))
 	return len(a.Page.Received) > 0 && a.Path.Verify(accountRoot, digest, a.Path.HashSecondLeaf(accountRoot, end.Accumulator))
 }

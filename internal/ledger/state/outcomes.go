@@ -40,8 +40,8 @@ type outcomeTree struct {
 	credited       []uint32
 	sent, received candidateRange
 	nodes          merkle.ItemTree
-	// sentCounts has ledger.Arrivals.SentCount for each received item.
-	sentCounts []uint64
+	// payees has one element for each received item.
+	payees []ledger.PayeeState
 	// sealedBalances is parallel to sentLog.accounts, or empty if the tree is too deep for them.
 	sealedBalances [][ledger.SealedBalanceSize]byte
 }
@@ -105,12 +105,12 @@ func (e *executor) computeItems() []byte {
 			}
 		}
 	}
-	tree.sentCounts = resetBuffer(tree.sentCounts, tree.received.count)[:tree.received.count]
+	tree.payees = resetBuffer(tree.payees, tree.received.count)[:tree.received.count]
 	for index, account := range tree.credited {
 		if offset, isSelected := tree.received.findItem(index); isSelected {
 			payee := getAccount(tree.credited, index)
-			tree.sentCounts[offset] = payee.Sent.Count
-			setItem(tree.sent.count+offset, ledger.AppendReceivedItem(buffer[:0], account, payee.Received.Count, payee.Sent.Count), &payee.Received)
+			tree.payees[offset] = ledger.PayeeState{SentCount: payee.Sent.Count, Balance: payee.Balance}
+			setItem(tree.sent.count+offset, ledger.AppendReceivedItem(buffer[:0], account, payee.Received.Count, tree.payees[offset]), &payee.Received)
 		}
 	}
 	queue.Flush()
@@ -227,7 +227,7 @@ func (r stateReader) listArrivalsPaths(logs []*sentLog, account uint32) (paths [
 		offset, isSelected := tree.received.findItem(index)
 		if height, isProvable := r.findProofHeight(log); isProvable && isCredited && isSelected {
 			path, _ := tree.nodes.BuildPath(tree.sent.count + offset)
-			paths = append(paths, arrivalsPath{log.height, ledger.Arrivals{Height: height, Path: path, SentCount: tree.sentCounts[offset]}})
+			paths = append(paths, arrivalsPath{log.height, ledger.Arrivals{Height: height, Path: path, PayeeState: tree.payees[offset]}})
 		}
 	}
 	return paths

@@ -43,7 +43,7 @@ func newSentLog(height uint64, spare *sentLog) *sentLog {
 	log := &sentLog{height: height}
 	if spare != nil {
 		log.accounts, log.senders.pages, log.entries.pages = spare.accounts[:0], spare.senders.pages, spare.entries.pages
-		log.outcomes.credited, log.outcomes.sentCounts = spare.outcomes.credited[:0], spare.outcomes.sentCounts[:0]
+		log.outcomes.credited, log.outcomes.payees = spare.outcomes.credited[:0], spare.outcomes.payees[:0]
 		log.outcomes.nodes, log.outcomes.sealedBalances = spare.outcomes.nodes, spare.outcomes.sealedBalances[:0]
 	}
 	return log

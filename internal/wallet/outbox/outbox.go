@@ -100,6 +100,8 @@ type Source struct {
 	HasUnsigned func() bool
 	// IsPaused keeps the items of OwnGroup out of the packet.
 	IsPaused bool
+	// YieldsRepeats leaves a packet empty that would only repeat the items of OwnGroup.
+	YieldsRepeats bool
 	// DelayedIDs keeps only those items of OwnGroup out of it.
 	DelayedIDs []uint64
 	// SignItems returns new items of OwnGroup with at most freeBytes in total. repeatBytes of those would hold the items
@@ -261,10 +263,11 @@ func (o *Outbox) listGroup(group Group) (entries []*entry) {
 //  4. The remaining items, oldest first.
 func (o *Outbox) Fill(packet uint64, getCapacity func(Group) int, source Source) (items []Item) {
 	o.applyReplies(packet)
-	group := o.selectGroup(packet, o.listDue(packet, source))
+	due := o.listDue(packet, source)
+	group := o.selectGroup(packet, due)
 	o.lastPacket, o.lastGroup = packet-1, group
 	capacity := getCapacity(group)
-	if group == OwnGroup && source.IsPaused {
+	if group == OwnGroup && (source.IsPaused || source.YieldsRepeats && len(due) == 0) {
 		capacity = 0
 	}
 	// takeEntries selects the matching entries until one does not fit, and reports whether all did.
