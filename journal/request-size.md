@@ -104,6 +104,21 @@ These ran on a busy machine, where late frames add to the higher values:
 | Sorting, with `checks_balance_first`, three runs against the idle machine's: 100 rows; 250 rows | 32.3; 62.3 | 22.8 to 28.6; 52.0 to 64.0 |
 | The same: rows of `lists.toml` | 62.7 | 42.2 to 52.5 |
 
+## What a denser code could win back
+
+The lists of `lists.toml` draw their recipients from a Zipf distribution, so over half of the rows repeat an account and carry an offset. A model of the packed form, with 250 such lists and no loss, gives the measured p99 within a second.
+
+| code, in the list's own order | rows a packet | p99 of the rows, s |
+|---|---|---|
+| Today's | 40.2 | 61.8 |
+| Offsets in an exponential Golomb code | 41.1 | 60.9 |
+| A reference to an earlier row's recipient | 42.3 | 59.9 |
+| Both | 43.4 | 56.7 |
+| Today's, without any offset | 55.0 | 46.4 |
+
+Neither code was built. Both help only a list that repeats accounts, which a wallet refuses by default, and the last row is what any other list of this size already gets. Its 23 bits a row are the entropy.
+The 32.6 s of 0.4.0 need three packets of 84 rows, which is 15 bits a row, and so a larger request.
+
 ## What stands in the way
 
 - With 2 million accounts a worker's 250 rows take three packets unless their accounts lie close together. That is the entropy, until the office assigns rows to payers.
