@@ -114,7 +114,8 @@ func (c *Connection) handleStatus(now time.Time, query statusQuery, status phone
 		}
 	}
 	index := c.findRank(query.linkKey)
-	if index < 0 {
+	isSettled := state.mode == searchNone || state.standby != nil && index > c.rankSession(state.standby)
+	if index < 0 || isSettled && query.purpose == queryAvailability {
 		return
 	}
 	// An entry that reports its isolation can still prove a height, or replace an avoided one.

@@ -92,7 +92,11 @@ func (c *Connection) sendSearchRound(now time.Time) time.Duration {
 			c.tryEntry(now, state.ranking[0], targetSockets)
 		}
 		for _, backup := range c.selectBackups(now) {
-			c.tryEntry(now, backup, backupSockets)
+			if round > 0 && c.shouldQueryFirst(now) && c.findAttempt(c.getLinkKey(backup)) < 0 {
+				c.queryEntry(backup, queryAvailability, backupSockets)
+			} else {
+				c.tryEntry(now, backup, backupSockets)
+			}
 		}
 		// An entry can keep the phone in this mode, with probes paused, by being heard once in each slot.
 		if round == 0 && (c.lacksHeaders(now) && c.sendsOldHeaders(now) || c.avoidsCurrentEntry()) {
@@ -129,7 +133,15 @@ func (c *Connection) shouldQueryTarget(now time.Time) bool {
 	if state.standby != nil {
 		return !state.standby.IsIsolated()
 	}
-	return state.searchRound == 0 && state.decideAt.Sub(now) >= 2*c.getResponseTimeout()
+	return state.searchRound == 0 && state.decideAt.Sub(now) >= 2*c.getResponseTimeout() || c.shouldQueryFirst(now)
+}
+
+// shouldQueryFirst reports whether status requests precede further handshakes. The first backup of a busy entry's phones
+// may only be slow, and three times as many handshakes would make every backup slower. A status response waits in
+// the same queue, so it follows the first backup's handshake unless that backup has failed too.
+func (c *Connection) shouldQueryFirst(now time.Time) bool {
+	current := c.entries.current
+	return current != nil && current.leadSpread > 0 && c.isSlotted() && c.entries.decideAt.Sub(now) >= c.getResponseTimeout()
 }
 
 // selectBackups returns the backups of this round. One usually suffices. The next two rounds try the
