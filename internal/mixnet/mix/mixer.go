@@ -201,13 +201,14 @@ func (m *Mixer) HandleFrame(phone Phone, frame []byte) {
 // advance does everything that is due and returns the next deadline.
 func (m *Mixer) advance(now time.Time) time.Time {
 	m.mutex.Lock()
-	arrivals := m.inbox
+	arrivals, previous := m.inbox, m.state
 	m.inbox, m.inputs, m.limits = nil, m.latest, m.quotas
 	m.mutex.Unlock()
 
 	deadline := m.startSlot(now)
-	m.applyLayerChange()
 	m.markReplacedMembers()
+	m.retainRoles(previous)
+	m.applyLayerChange()
 	m.dispatchArrivals(now, arrivals)
 	m.entry.announceResumption(now)
 	for _, step := range [...]func(time.Time) time.Time{

@@ -109,3 +109,28 @@ func TestRemovedValidatorSignsNoStatement(t *testing.T) {
 		})
 	}
 }
+
+// After a roster change every phone asks for a directory object, while the others' frames are still queued.
+func TestUrgentRequestWaitsForTheQueuedFrames(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := startNetwork(t, 6, chain.ScheduleSlotted, nil)
+		phones := make([]*testPhone, 2*maxFramesBeforeUrgent)
+		for index := range phones {
+			phones[index] = network.connectPhone(entryID)
+		}
+		network.advanceTo(2*slotLength + blockOffset)
+		request := message.Uplink{Kind: message.UplinkDirectory, Request: chain.DirectoryRequest{
+			Object: chain.ObjectID{Kind: chain.ObjectMixKeys, Epoch: network.Directory.Next.Epoch}, Urgent: true,
+		}}
+		for _, phone := range phones {
+			phone.takeFrames()
+			network.getMixer(entryID).HandleFrame(phone, request.Encode())
+		}
+		time.Sleep(slotLength / 2)
+		for index, phone := range phones {
+			if !slices.ContainsFunc(phone.takeFrames(), func(frame receivedFrame) bool { return len(frame.Chunk.Data) > 0 }) {
+				t.Fatalf("phone %d has no chunk", index)
+			}
+		}
+	})
+}

@@ -67,7 +67,8 @@ func (c *Connection) traceFrame(now time.Time, source *session, isSlotFrame bool
 		}
 	}
 	if answered != nil && !answered.hasFrame {
-		answered.hasFrame, answered.lacksBlock = true, c.lightClient.Header().Slot < answered.slot
+		// The header of a roster change is verified only after a download.
+		answered.hasFrame, answered.lacksBlock = true, c.lightClient.Header().Slot < answered.slot && source.latestProof == nil
 	}
 }
 
