@@ -6,6 +6,7 @@
 
 **Cause.** The approver leaves the ordinary rounds, so `startRound` starts no schedule and `sendHandoff` sends nothing. Its heartbeats still say that it is ready, so phones route through it.
 
-**Open.** No fix was tried. It could keep handing off, which needs no vote, or report that it is not ready.
+**Fix.** While the last block is at most two slots old, such an exit says in its heartbeats that it has approved a restart, and sends one at once. That makes it degraded, so the next certificate and block take it off the routes.
+Handing off would not have been enough, since the approver downloads each block after its commit and its replies miss the batch. "Not ready" would have made it a suspect of the replica, and the rules for joining a restart count on the approvers not being suspects.
 
-**Test.** `TestKnownIssueExitThatAloneApprovesARestartHandsOffNothing`, which is expected to fail.
+**Test.** `TestExitThatAloneApprovesARestartLeavesTheRoutes` plays the approval on whole validators. It replaces the replica's known-issue test, which required the exit to stay live.

@@ -107,7 +107,8 @@ func (n *Node) publishStatus() {
 	hasCurrentChain := status.Disk != protocol.DiskUnchecked.String() || status.Resumption.HasSupermajority()
 	isServing := status.CaughtUp && hasCurrentChain && status.Member && n.clock.IsSynchronized() && len(state.Keys) > 0 &&
 		state.Directory.Roster.Format == chain.CurrentFormat
-	if wasServing := n.serving.Swap(isServing); isServing && !wasServing {
+	wasServing := n.serving.Swap(isServing)
+	if isServing && !wasServing || n.isRestartingExit(&status) && !n.isRestartingExit(previous) {
 		n.watcher.AnnounceReadiness()
 	}
 }

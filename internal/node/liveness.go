@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/replica"
 	"github.com/bilvana/mixledger/internal/transport/egress"
 	"github.com/bilvana/mixledger/internal/transport/mesh"
 	"github.com/bilvana/mixledger/internal/transport/peerwatch"
@@ -47,6 +48,7 @@ func (n *Node) createWatcher() *peerwatch.Watcher {
 			links.Send(uint16(to), egress.ClassMix, reliable, message)
 		},
 		Links: watchedLinks{links}, IsBlocked: n.steps.isBlocked, GetBusyTime: n.steps.getBusyTime,
+		IsRestarting: func() bool { return n.isRestartingExit(n.replicaStatus.Load()) },
 		GetLastBlock: func() peerwatch.SavedBlock {
 			header := &n.chainState.Load().Proof.Header
 			return peerwatch.SavedBlock{Height: header.Height, Slot: header.Slot, SavedAt: *n.committedAt.Load()}
@@ -59,6 +61,16 @@ func (n *Node) createWatcher() *peerwatch.Watcher {
 			n.checkMiddleCoverage(verdict.GetUnawaited())
 		},
 	})
+}
+
+// isRestartingExit reports whether this validator is an exit that has left the ordinary rounds, and so hands off nothing,
+// while blocks may continue without it. status may be nil.
+func (n *Node) isRestartingExit(status *replica.Status) bool {
+	state := n.chainState.Load()
+	roster := state.Directory.Roster
+	return status != nil && roster.Has(state.Self) && roster.Members[state.Self].Layer == chain.LayerExit &&
+		status.RestartApprovers.Has(state.Self) &&
+		state.Proof.Header.Slot+2 >= n.genesis.GetSlot(n.clock.ToNetwork(time.Now()))
 }
 
 // lowCoverageThreshold evaluations in a row leave time for a certificate or a block to name middles that have really

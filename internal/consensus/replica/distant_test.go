@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -43,4 +44,14 @@ func TestTransactionOfADistantValidatorReachesABlock(t *testing.T) {
 			}
 		}
 	}
+}
+
+// findOmittedPayment submits a payment to node, and returns an error if the next blockCount blocks omit it.
+func (n *testNetwork) findOmittedPayment(node *testNode, blockCount uint64) error {
+	node.Submit(n.now, [][]byte{n.signPayment(0, 1)})
+	n.runBlocks(blockCount)
+	if account, _ := node.store.state.GetAccount(0); account.Sent.Count == 0 {
+		return fmt.Errorf("%d blocks omit the payment that validator %d holds", blockCount, node.id)
+	}
+	return nil
 }

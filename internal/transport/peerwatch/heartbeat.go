@@ -14,7 +14,7 @@ type heartbeat struct {
 	ready     bool // the sender is caught up and mixes
 	request   bool // the recipient should answer at once
 	isBlocked bool // see Config.IsBlocked
-	// linkCondition is the result of the sender's linkTest.
+	// linkCondition is the result of the sender's linkTest, or Restarting.
 	linkCondition Condition
 	sentAt        int64
 	echo          int64         // sentAt of the last heartbeat from the recipient, or 0

@@ -19,6 +19,7 @@ const (
 	Lossy
 	Intermittent
 	Lagging
+	Restarting
 	conditionCount
 )
 
@@ -27,6 +28,7 @@ func (c Condition) String() string {
 	return [...]string{
 		Silent: "silent", NotReady: "not ready", Deaf: "does not receive", Delayed: "answers late", Lossy: "loses datagrams",
 		Intermittent: "stalls or disconnects repeatedly", Lagging: "saves blocks late",
+		Restarting: "has approved a restart",
 	}[c]
 }
 

@@ -71,6 +71,8 @@ type Config struct {
 	IsReady func() bool
 	// IsBlocked reports that one step of consensus, such as a write, has been running for seconds.
 	IsBlocked func() bool
+	// IsRestarting, if not nil, reports that an approval of a restart keeps the validator from its part in the blocks.
+	IsRestarting func() bool
 	// GetBusyTime returns the total duration of the steps of consensus, including the running one.
 	GetBusyTime  func() time.Duration
 	GetLastBlock func() SavedBlock
@@ -268,6 +270,9 @@ func (w *Watcher) sendHeartbeat(now time.Time, to chain.ValidatorID, request, re
 		ready: w.config.IsReady(), isBlocked: w.config.IsBlocked(), request: request, linkCondition: w.link.condition,
 		sentAt: w.config.Clock.ToSteady(now).Add(w.config.Clock.readWallOffset()).UnixNano(),
 		height: block.Height, blockAge: max(now.Sub(block.SavedAt), 0), localCauses: w.localCauses, distance: w.distances.own,
+	}
+	if message.linkCondition == Healthy && w.config.IsRestarting != nil && w.config.IsRestarting() {
+		message.linkCondition = Restarting
 	}
 	if !recipient.heardAt.IsZero() {
 		message.echo, message.held = recipient.sentAt, now.Sub(recipient.heardAt)
