@@ -23,9 +23,9 @@ const (
 const (
 	// MotionLifetime is the number of blocks after Motion.Height that may hold the motion.
 	MotionLifetime = 60
-	// MaxMemberProposals and MaxMemberProposalBytes bound one author's open proposals.
+	// MaxMemberProposals bounds one author's open proposals, and maxMemberProposalBytes their size.
 	MaxMemberProposals     = 4
-	MaxMemberProposalBytes = 20 << 10
+	maxMemberProposalBytes = 20 << 10
 )
 
 // motionByteRate bounds what one member adds to the blocks: 35 kB at once, and as much in 8,640 blocks.
@@ -128,9 +128,9 @@ func (d *Directory) checkOpening(author string, proposal *Proposal) error {
 			count, size = count+1, size+open.size
 		}
 	}
-	if count > MaxMemberProposals || size > MaxMemberProposalBytes {
+	if count > MaxMemberProposals || size > maxMemberProposalBytes {
 		return fmt.Errorf("validator %s would have %d open proposals of %d bytes, expected at most %d and %d; cancel one, or propose less",
-			author, count, size, MaxMemberProposals, MaxMemberProposalBytes)
+			author, count, size, MaxMemberProposals, maxMemberProposalBytes)
 	}
 	return proposal.Validate(d.Roster)
 }

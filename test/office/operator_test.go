@@ -73,7 +73,9 @@ func (m *machine) changeRoster(flags string, approvers ...string) {
 	last, outputs := len(approvers)-1, make([][]byte, len(approvers)-1)
 	var approvals sync.WaitGroup
 	for index, approver := range approvers[:last] {
-		approvals.Go(func() { outputs[index], _ = m.buildCommand("roster approve " + approver + " " + number).CombinedOutput() })
+		approvals.Go(func() {
+			outputs[index], _ = m.buildCommand("roster approve " + approver + " " + number).CombinedOutput()
+		})
 	}
 	approvals.Wait()
 	for _, output := range outputs {

@@ -127,7 +127,7 @@ func TestNetworkProposesToRemoveAStoppedMemberButNotOneThatOnlyCannotMix(t *test
 
 func TestAuthorWithoutALinkToALiveMemberLeavesItsRemovalToAnotherValidator(t *testing.T) {
 	t.Parallel()
-	Run(t, 7, func(t *testing.T, n *Network) {
+	Run(t, 7, func(_ *testing.T, n *Network) {
 		const authorIndex, removedIndex = 0, 6
 		number := n.OpenProposal(authorIndex, chain.Proposal{Remove: []string{n.Genesis.Members[removedIndex].Name}})
 		n.setLinkFaults(map[int]linkFault{removedIndex: func(_ bool, datagram udp.Datagram) (time.Duration, bool) {
