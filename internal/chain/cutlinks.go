@@ -249,10 +249,17 @@ func listCutGroups(accepted []Bitmap) (groups []cutGroup) {
 
 // ListLinkedExits returns the exits in use that one of middles has a link to.
 func (v *View) ListLinkedExits(middles Bitmap) (linked Bitmap) {
-	exits := v.ListMixes().Intersect(v.Roster.GetLayerSet(LayerExit))
-	for middle := range middles.All() {
-		if linked = linked.Union(exits.Subtract(v.CutLinks.ListCutPeers(middle))); linked == exits {
-			break
+	if middles == (Bitmap{}) {
+		return Bitmap{}
+	}
+	var grouped Bitmap
+	for group := range v.CutLinks.All() {
+		grouped = grouped.Union(group)
+	}
+	linked = v.ListMixes().Intersect(v.Roster.GetLayerSet(LayerExit))
+	for exit := range linked.Intersect(grouped).All() {
+		if middles.Subtract(v.CutLinks.ListCutPeers(exit)) == (Bitmap{}) {
+			linked.Clear(exit)
 		}
 	}
 	return linked
