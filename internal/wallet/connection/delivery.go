@@ -134,6 +134,22 @@ func (c *Connection) recordHeader(now time.Time, source *session, header chain.H
 	}
 	source.height, source.slot, source.heightAt = header.Height, header.Slot, now
 	source.unansweredHeaderCount++
+	if c.awaitsReplyOnCutLink(header.CutLinks) { // The losses have a known cause, so a check would only delay a payment.
+		source.unansweredHeaderCount = 0
+	}
+}
+
+// awaitsReplyOnCutLink reports whether a recent payload packet without a reply took one of cutLinks.
+func (c *Connection) awaitsReplyOnCutLink(cutLinks chain.CutLinks) bool {
+	for group := range cutLinks.All() {
+		for _, awaited := range c.replies.awaited {
+			path := awaited.trace.mixes
+			if path.Set(awaited.session.entry); !awaited.isAnswered && group.Intersect(path).Count() >= 2 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // recordSlotFrame reads the tag of a slot's frame, which is 0 if the entry forwarded no packet of this phone.
