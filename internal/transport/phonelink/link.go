@@ -184,6 +184,8 @@ type Event struct {
 	Acknowledged []byte
 	// ArrivedAt is the network time at which the entry received Acknowledged.
 	ArrivedAt time.Time
+	// IsDelayed means that Acknowledged then waited in the entry's socket.
+	IsDelayed bool
 }
 
 // RTT returns the mean round-trip time of a frame.
@@ -323,7 +325,7 @@ func (l *Link) HandleDatagram(now time.Time, datagram []byte, send func([]byte))
 		if found {
 			l.addArrival(roundTrip, arrivedAt, isDelayed)
 		}
-		return Event{Acknowledged: frame, ArrivedAt: arrivedAt}, nil
+		return Event{Acknowledged: frame, ArrivedAt: arrivedAt, IsDelayed: isDelayed}, nil
 	default:
 		return Event{}, ErrMalformed
 	}

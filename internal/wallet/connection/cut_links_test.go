@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/chain/chaintest"
+	"github.com/bilvana/mixledger/internal/crypto/token"
 	"github.com/bilvana/mixledger/internal/transport/phonelink"
 )
 
@@ -34,5 +37,38 @@ func TestPhoneLeavesAnEntryThatDiscardsThreePacketsInThirtySlots(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func newIdleConnection(t *testing.T) *Connection {
+	network := chaintest.NewNetwork(t, 9, chain.GetDefaultParameters(""))
+	c, err := New(Config{Network: NewNetwork(network.Genesis, network.Scheme), Token: make([]byte, token.Size)}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+func TestFrameThatWaitedInTheEntrysSocketIsNotPunctual(t *testing.T) {
+	const slot = 7
+	for _, isDelayed := range []bool{false, true} {
+		c, source, frame := newIdleConnection(t), new(session), []byte{1}
+		c.schedule.last = &payloadPacket{slot: slot, frame: frame}
+		c.recordArrival(source, phonelink.Event{Acknowledged: frame, ArrivedAt: c.genesis.GetSlotStart(slot).Add(-time.Second), IsDelayed: isDelayed})
+		if (source.punctualSlot == slot) == isDelayed {
+			t.Errorf("with IsDelayed %v, punctualSlot is %d", isDelayed, source.punctualSlot)
+		}
+	}
+}
+
+// The lost packet went from entry 0 through middle 1 and exit 2.
+func TestOnlyACutOfTheLostPacketsPathEndsTheChecksOfItsExit(t *testing.T) {
+	for group, isOnPath := range map[[2]chain.ValidatorID]bool{{0, 1}: true, {1, 2}: true, {3, 1}: false, {1, 5}: false} {
+		c, source := newIdleConnection(t), &session{deliveryState: deliveryState{entryRecord: new(entryRecord), unansweredHeaderCount: 2}}
+		c.replies.awaited = []awaitedReply{{session: source, trace: &packetTrace{mixes: chaintest.NewBitmap(1, 2)}}}
+		c.recordHeader(time.Now(), source, chain.Header{Height: 1, CutLinks: chain.CutLinks(chaintest.NewBitmap(group[:]...).Append(nil))})
+		if (source.unansweredHeaderCount == 0) != isOnPath {
+			t.Errorf("after a cut of link %v, unansweredHeaderCount is %d", group, source.unansweredHeaderCount)
+		}
 	}
 }

@@ -293,7 +293,7 @@ func (c *Connection) recordArrival(source *session, event phonelink.Event) {
 		c.schedule.last = nil
 		if event.ArrivedAt.Add(last.cohort.GetOffset(c.genesis.Parameters.BlockInterval)).After(c.genesis.GetSlotStart(last.slot)) {
 			c.usage.LateFrames++
-		} else {
+		} else if !event.IsDelayed { // An overloaded entry must not scatter its phones.
 			source.punctualSlot = last.slot
 		}
 	}
