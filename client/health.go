@@ -34,7 +34,7 @@ func (c *Client) GetHealth() Health {
 		UsesFallback: status.UsesFallback, NetworkTime: status.NetworkTime, Height: status.Height, RTT: status.RTT,
 		Lead: status.Lead, PathHealth: status.PathHealth, QueuedRows: queuedRowCount, Usage: Usage(status.Usage),
 		IsReplaced: isReplaced, IsTakingOver: isTakingOver, IsReadingHistory: isReading && failure == nil,
-		IsNetworkDown: status.IsNetworkDown, NeedsUpdate: status.NeedsUpdate, ResumesAt: status.ResumesAt,
+		IsNetworkDown: status.IsNetworkDown, IsOverloaded: status.IsOverloaded, NeedsUpdate: status.NeedsUpdate, ResumesAt: status.ResumesAt,
 	}
 	if failure != nil {
 		health.Ready, health.Problem, health.IsForked = false, failure.Error(), errors.Is(failure, ErrFork)

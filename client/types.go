@@ -258,6 +258,8 @@ type Health struct {
 	// IsNetworkDown is true once no entry has answered for several seconds. The phone cannot tell a blackout of the
 	// validators from a lack of signal.
 	IsNetworkDown bool `json:"network_down,omitempty"`
+	// IsOverloaded is true while the entry has more phones than it can serve, so that they take turns. Estimate includes the wait.
+	IsOverloaded bool `json:"overloaded,omitempty"`
 	// NeedsUpdate is true while the network seems to have a format that this release cannot follow. The client keeps trying.
 	NeedsUpdate bool `json:"update_needed,omitempty"`
 	// ResumesAt is set, and Ready is false, while the network is outside its service hours. It is the network time of the opening.

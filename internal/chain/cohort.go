@@ -64,8 +64,12 @@ func (p *Parameters) GetCohortSpan() time.Duration {
 
 // SelectCohort returns the cohort of the device with the given random seed. It is independent of the home entry.
 func (p *Parameters) SelectCohort(deviceSeed uint64) Cohort {
-	hash := sha256.Sum256(binary.BigEndian.AppendUint64([]byte("mixledger cohort v1\x00"), deviceSeed))
-	return NewCohort(int(hash[0])*p.GetCohortCount()>>8, p.GetCohortCount())
+	return NewCohort(int(selectLeaf(deviceSeed))*p.GetCohortCount()>>8, p.GetCohortCount())
+}
+
+// selectLeaf returns the bits whose prefixes are the indexes of a device's cohorts.
+func selectLeaf(deviceSeed uint64) uint8 {
+	return sha256.Sum256(binary.BigEndian.AppendUint64([]byte("mixledger cohort v1\x00"), deviceSeed))[0]
 }
 
 // AdviseCohortCount returns the greatest cohort count that leaves MinCohortSize of phoneCount phones in each, or 1.

@@ -59,6 +59,9 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	emit("history_at_risk_segments", "Segments that a tolerated failure could make unreadable.", float64(status.History.AtRiskCount), nil)
 	emit("peers", "Validators with an established link.", float64(status.ConnectedPeers), nil)
 	emit("phones", "Connected phones.", float64(status.PhoneCount), nil)
+	emit("phone_capacity", "Phones that this entry can serve in a slot.", float64(status.Mix.Admission.Capacity), nil)
+	emit("phones_waiting", "Online phones that skip each slot because this entry is overloaded.",
+		float64(status.Mix.Admission.Demand-status.Mix.Admission.Admitted), nil)
 	emit("phone_port_closed", "1 if this entry admits no datagram from a host that it has not sent to.", overview.ConvertBool(status.PhoneAccess.PortClosed), nil)
 	emit("host_warnings", "Settings of the host that the validator could not correct.", float64(len(status.listHostRows())), nil)
 	emit("mix_queue_depth", "Packets held at the start of the slot.", float64(status.Mix.QueueDepth), nil)

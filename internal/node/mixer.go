@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
@@ -30,10 +31,15 @@ func (n *Node) createMixer() *mix.Mixer {
 		SendsProbes:       true,
 		DrawOnionLoss:     n.environment.DrawOnionLoss,
 		IsRelayingToExits: func() bool { return n.transport.mesh.IsSending(egress.ClassExitShard) },
-		GetPhoneBacklog:   func() int { return n.transport.scheduler.GetQueuedBytes(egress.ClassMix) },
-		ListPhones:        n.transport.listPhones, Answer: n.answerFromCommitted, IsFetching: n.pages.isFetching,
+		IsRelayingToQuorum: func() bool {
+			return slices.ContainsFunc([]egress.Class{egress.ClassBulk, egress.ClassExitShard, egress.ClassQuorumShard}, n.transport.mesh.IsSending)
+		},
+		GetPhoneBacklog: func() int { return n.transport.scheduler.GetQueuedBytes(egress.ClassMix) },
+		ListPhones:      n.transport.listPhones, Answer: n.answerFromCommitted, IsFetching: n.pages.isFetching,
 		CountDelayedFrames: func() uint64 { return n.transport.phones.GetStatistics().DelayedFrames },
 		ReadTransition:     n.ReadTransition, Links: watchedLinks{n.transport.mesh},
+		GetDatagramCosts:     n.transport.getDatagramCosts,
+		OnPartialShare:       func() { n.transport.phones.AllowSilence(chain.MaxSkippedSlots * n.genesis.Parameters.BlockInterval) },
 		OnProbeVerdictChange: n.signalVerdictChange,
 		UsedSlots:            n.loadUsedSlots(), OnUsedSlotsChange: n.usedSlots.changed.notify,
 	})

@@ -140,7 +140,7 @@ func (s *Status) listNetworkRows() []ReportRow {
 	if len(standby) > 0 {
 		rows = append(rows, ReportRow{"Standby", formatNames(standby), false})
 	}
-	return slices.Concat(rows, s.listRouterRows(), s.listLayerRows(), s.listCohortRows())
+	return slices.Concat(rows, s.listRouterRows(), s.listLayerRows(), s.listCapacityRows(), s.listCohortRows())
 }
 
 func (s *Status) buildMarginRow() ReportRow {
@@ -154,6 +154,27 @@ func (s *Status) listLayerRows() (rows []ReportRow) {
 			100*layer.Live < minLivePercent*layer.Members})
 	}
 	return rows
+}
+
+// listCapacityRows returns how many phones an entry can serve, what limits that, and how many wait in each slot.
+func (s *Status) listCapacityRows() []ReportRow {
+	admission := s.Mix.Admission
+	if s.Layer != chain.LayerEntry || admission.Capacity == 0 {
+		return nil
+	}
+	limit := "the uplinks of the middles or the exits"
+	switch admission.Capacity {
+	case admission.UplinkCapacity:
+		limit = "the uplink"
+	case admission.CPUCapacity:
+		limit = "CPU time"
+	}
+	text := fmt.Sprintf("%d phones, limited by %s; %d are online", admission.Capacity, limit, admission.Demand)
+	waitingCount := admission.Demand - admission.Admitted
+	if waitingCount > 0 {
+		text += fmt.Sprintf(", and %d of them wait in each slot", waitingCount)
+	}
+	return []ReportRow{{"Capacity", text, waitingCount > 0}}
 }
 
 // listCohortRows returns an entry's advice on cohort_count. It follows from its own phones only, so no peer can cause it.

@@ -108,6 +108,8 @@ func (s Snapshot) DescribeConnection() string {
 		return s.translate("connection.closed") + " " + FormatTime(health.ResumesAt)
 	case health.IsNetworkDown:
 		return s.translate("connection.network_down")
+	case health.IsOverloaded:
+		return s.translate("connection.overloaded")
 	case health.Problem != "" && health.Ready:
 		return s.translate("connection.degraded", health.Problem)
 	case health.Problem != "":

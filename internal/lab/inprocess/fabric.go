@@ -75,6 +75,7 @@ func (s *socket) deliverArrivals(ctx context.Context, receive func([]udp.Datagra
 			batch := []udp.Datagram{next.Datagram}
 			process.SleepUntil(ctx, next.at)
 			if process.SleepUntil(ctx, s.cpu.addBatch(s.fabric.getCost(), batch)) {
+				batch[0].ArrivedAt = next.at
 				receive(batch)
 			}
 		}

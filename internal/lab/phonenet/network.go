@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -95,6 +96,17 @@ type Validator struct {
 	HandshakeProof *chain.BlockProof
 	// With OmitsHandshakeProof, handshake responses have no proof.
 	OmitsHandshakeProof bool
+	// PhoneCapacity, unless it is 0, is the number of phones that the entry's CPU seems to serve.
+	PhoneCapacity atomic.Int64
+	// SendDelay is the time.Duration for which the phone link's datagrams seem to queue.
+	SendDelay atomic.Int64
+}
+
+func (v *Validator) getDatagramCosts() (costs mix.DatagramCosts) {
+	if capacity := v.PhoneCapacity.Load(); capacity > 0 {
+		costs.Handling = SlotLength / 6 / time.Duration(capacity)
+	}
+	return costs
 }
 
 // filteredSession applies Validator.RewriteFrame.
@@ -297,6 +309,8 @@ func (n *Network) startValidator(id chain.ValidatorID) {
 		Answer: func(encoded [][]byte) [][]byte { return n.answerRequests(validator, encoded) },
 		Scheme: n.Chain.Scheme, Signer: n.Chain.GetValidator(genesis.Members[id].Name).VoteKey,
 		SendAt: sendAt, SendBundle: func(to chain.ValidatorID, _ bool, data []byte) { sendAt(time.Now(), to, data) },
+		GetDatagramCosts: validator.getDatagramCosts,
+		OnPartialShare:   func() { n.GetServer(id).AllowSilence(chain.MaxSkippedSlots * SlotLength) },
 		ListPhones: func() (phones []mix.Phone) {
 			for _, session := range n.GetServer(id).ListSessions() {
 				phones = append(phones, filteredSession{session, n, validator})
@@ -342,6 +356,8 @@ func (n *Network) RestartServer(id chain.ValidatorID) {
 			})
 			return transition
 		},
+		GetSendDelay: func() time.Duration { return time.Duration(validator.SendDelay.Load()) },
+		HasRoom:      func() bool { return validator.Mixer.HasRoom(n.GetServer(id).CountDevices()) },
 		GetHeight: func() (height uint64) {
 			n.Update(func() { height = validator.height })
 			return height

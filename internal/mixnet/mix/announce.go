@@ -58,7 +58,7 @@ func (e *entry) announceSuspicion(certificate *suspicion.Certificate) {
 	e.statistics.CertifiedSlot = certificate.Slot
 	e.statistics.CertifiedSuspects = slices.Collect(certificate.Suspects.All())
 	queuedCount := len(e.paced)
-	for _, state := range e.listPhoneStates() {
+	for _, state := range e.listAnnouncementRecipients() {
 		e.queuePacedFrame(state.phone, message.Downlink{Suspicion: certificate})
 	}
 	e.paced = slices.Concat(e.paced[queuedCount:], e.paced[:queuedCount])

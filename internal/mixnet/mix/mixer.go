@@ -68,8 +68,14 @@ type Config struct {
 	GetPhoneBacklog func() int
 	// CountDelayedFrames, if not nil, returns the total of the frames from phones that waited in the socket.
 	CountDelayedFrames func() uint64
+	// GetDatagramCosts, if not nil, limits an entry's phones by its CPU time.
+	GetDatagramCosts func() DatagramCosts
+	// OnPartialShare, if not nil, precedes the frames after which phones may skip chain.MaxSkippedSlots.
+	OnPartialShare func()
 	// IsRelayingToExits, if not nil, reports whether the exits wait for shards from this validator.
 	IsRelayingToExits func() bool
+	// IsRelayingToQuorum, if not nil, reports whether the commit waits for shards from this validator.
+	IsRelayingToQuorum func() bool
 	// Answer uses the latest committed state. Two goroutines may call it at once.
 	Answer AnswerFunc
 	// IsFetching, if not nil, reports whether old blocks for some answer are on their way from other validators.
@@ -227,7 +233,7 @@ func (m *Mixer) advance(now time.Time) time.Time {
 func (m *Mixer) advanceExit(now time.Time) time.Time {
 	hasJustSettled, deadline := m.exit.settleSlot(now)
 	if hasJustSettled && !HoldsReplies(m.config.Genesis) {
-		m.entry.sendSlotFrames(m.entry.beginSlotFrames())
+		m.entry.sendSlotFrames(m.entry.beginSlotFrames(m.currentSlot), false)
 	}
 	return deadline
 }
@@ -262,6 +268,8 @@ func (m *Mixer) dispatchArrivals(now time.Time, arrivals []arrival) {
 			m.exit.handleGuardAnswers(item.from, content)
 		case message.ReleaseRequest:
 			m.middle.handleReleaseRequest(item.from, content)
+		case message.Capacity:
+			m.entry.recordCapacity(item.from, content)
 		case message.Probe:
 			m.countDrop(m.entry.relayProbe(item.at, item.from, content))
 		case suspicion.Certificate:
@@ -325,6 +333,7 @@ func (m *Mixer) startSlot(now time.Time) time.Time {
 		}
 		m.currentSlot = slot
 		m.getSlotState(slot)
+		m.reportCapacity(now)
 		isMixing := len(m.state.Keys) > 0 && m.config.Clock.IsSynchronized() && slot > m.getNewestSlot(m.startedAt.Add(m.getParameters().GetCohortSpan()))
 		m.statistics.IsRepeatingSlots = isMixing && !m.claimSlot(m.state.Keys[0].Public, slot)
 		// One slot beyond the window is kept, so that a small correction of the clock admits no replay.

@@ -2,12 +2,13 @@ package mix
 
 import (
 	"testing"
+	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
 )
 
 func TestLeadSpreadFollowsTheShareOfDelayedFrames(t *testing.T) {
-	const busyCount, minSpread = 6000, 11
+	const unspreadPhoneCount, busyCount, minSpread = 1500, 6000, 11
 	parameters := new(chain.GetDefaultParameters(""))
 	var controller spreadController
 	var delayedTotal uint64
@@ -28,10 +29,19 @@ func TestLeadSpreadFollowsTheShareOfDelayedFrames(t *testing.T) {
 	} {
 		for range step.slotCount {
 			delayedTotal += uint64(step.delayedCount)
-			controller.update(step.phoneCount, delayedTotal, parameters)
+			controller.update(step.phoneCount, delayedTotal, DatagramCosts{}, parameters)
 		}
-		if spread := controller.getLeadSpread(step.phoneCount, parameters); spread != step.expectedSpread {
+		if spread := controller.getLeadSpread(step.phoneCount, DatagramCosts{}, parameters); spread != step.expectedSpread {
 			t.Fatalf("the spread is %d after %+v", spread, step)
+		}
+	}
+}
+
+func TestLeadSpreadFollowsTheCostOfADatagram(t *testing.T) {
+	parameters := new(chain.GetDefaultParameters(""))
+	for cost, expectedSpread := range map[time.Duration]uint8{0: 0, 50 * time.Microsecond: 0, 500 * time.Microsecond: 11} {
+		if spread := new(spreadController).getLeadSpread(750, DatagramCosts{Sending: cost}, parameters); spread != expectedSpread {
+			t.Errorf("the spread of 750 phones is %d at %v a datagram, expected %d", spread, cost, expectedSpread)
 		}
 	}
 }

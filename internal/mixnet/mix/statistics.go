@@ -49,6 +49,11 @@ type Statistics struct {
 	QueueDepth          int    `json:"queue_depth"` // packets held at the start of the slot
 	// QuietHourPhones is an entry's number of phones in the quietest hour of the last day.
 	QuietHourPhones int `json:"quiet_hour_phones,omitempty"`
+	// Admission is that of an entry's last slot. DeferredPackets counts the packets that its phones have skipped.
+	Admission       Admission `json:"admission,omitzero"`
+	DeferredPackets uint64    `json:"deferred_packets"`
+	// EarlyBatches counts the cohorts whose replies left this entry before their block was committed.
+	EarlyBatches uint64 `json:"early_batches"`
 	// Droppers are the next hops that this mix reports, since they lose its probes.
 	Droppers []chain.ValidatorID `json:"bypassed_mixes,omitempty"`
 	// ReportedLinks counts the additions to Droppers.

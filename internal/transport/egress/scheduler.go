@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/costmeter"
 	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/transport/fairqueue"
 	"github.com/bilvana/mixledger/internal/transport/udp"
@@ -104,7 +105,8 @@ func (q *directQueue) pop() (next directDatagram, found bool) {
 // Scheduler paces a node's datagrams by strict priority. Its methods are safe
 // for concurrent use.
 type Scheduler struct {
-	timer *gridtimer.Timer
+	timer    *gridtimer.Timer
+	sendCost costmeter.Meter
 
 	// Connections of PaceListener take turns at grants. grantBytes is 0 if nothing is paced.
 	grants             chan struct{}
@@ -191,6 +193,9 @@ func (s *Scheduler) GetQueueDelay(class Class) time.Duration {
 	}
 	return 0
 }
+
+// GetSendCost returns the time that the socket has recently taken for one datagram, or 0 if that is unknown.
+func (s *Scheduler) GetSendCost() time.Duration { return s.sendCost.GetMean() }
 
 // GetStatistics returns a copy of the counters.
 func (s *Scheduler) GetStatistics() Statistics {
@@ -306,7 +311,9 @@ func (s *Scheduler) popDirect(class Class) (next directDatagram, found bool) {
 
 func (s *Scheduler) flushBatch() {
 	if len(s.batch) > 0 {
+		startedAt := time.Now()
 		s.conn.Send(s.batch)
+		s.sendCost.Add(time.Since(startedAt), len(s.batch))
 	}
 	clear(s.batch)
 	s.batch, s.buffer = s.batch[:0], s.buffer[:0]

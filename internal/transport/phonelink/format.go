@@ -39,6 +39,7 @@ const (
 	typePeriodicFrame
 	typeHeldFrame // a periodic frame that needs no acknowledgement
 	typeRepeatRequest
+	typeDeferral
 
 	// flagIsolated is added to the type of an entry's encrypted datagrams while it is cut off from the other validators.
 	flagIsolated byte = 0x40
@@ -140,7 +141,7 @@ func decodeTime(data []byte) time.Time {
 // isPublicResponse reports whether a datagram that a Server sends is one that anybody can cause, without a token.
 func isPublicResponse(data []byte) bool {
 	return IsDatagram(data) &&
-		(data[0] == typeLookupResponse || data[0] == typeStatusResponse || data[0] == typeSourceChallenge)
+		(data[0] == typeLookupResponse || data[0] == typeStatusResponse || data[0] == typeSourceChallenge || data[0] == typeDeferral)
 }
 
 // IsSessionDatagram reports whether a datagram that a Server sends belongs to a confirmed session.

@@ -40,14 +40,15 @@ type pendingTable struct {
 	queue        []*pendingHandshake // oldest first
 	byIndex      map[uint32]*pendingHandshake
 	byInitiation map[initiationID]*pendingHandshake
-	// responseLimiters is indexed by device key.
+	// countsByDevice and responseLimiters are indexed by device key. The first counts the handshakes in byIndex.
+	countsByDevice   map[[32]byte]int
 	responseLimiters map[[32]byte]ratelimit.Limiter
 }
 
 func newPendingTable() pendingTable {
 	return pendingTable{
 		byIndex: make(map[uint32]*pendingHandshake), byInitiation: make(map[initiationID]*pendingHandshake),
-		responseLimiters: make(map[[32]byte]ratelimit.Limiter),
+		countsByDevice: make(map[[32]byte]int), responseLimiters: make(map[[32]byte]ratelimit.Limiter),
 	}
 }
 
@@ -55,6 +56,7 @@ func (t *pendingTable) add(handshake *pendingHandshake) {
 	t.removeExpired(handshake.respondedAt)
 	t.queue = append(t.queue, handshake)
 	t.byIndex[handshake.link.index], t.byInitiation[handshake.id] = handshake, handshake
+	t.countsByDevice[handshake.deviceKey]++
 }
 
 func (t *pendingTable) find(now time.Time, index uint32) *pendingHandshake {
@@ -79,6 +81,9 @@ func (t *pendingTable) removeExpired(now time.Time) {
 func (t *pendingTable) remove(handshake *pendingHandshake) {
 	if handshake.link != nil {
 		delete(t.byIndex, handshake.link.index)
+		if t.countsByDevice[handshake.deviceKey]--; t.countsByDevice[handshake.deviceKey] == 0 {
+			delete(t.countsByDevice, handshake.deviceKey)
+		}
 	}
 	if t.byInitiation[handshake.id] == handshake {
 		delete(t.byInitiation, handshake.id)

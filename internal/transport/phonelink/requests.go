@@ -74,22 +74,40 @@ func (s *Server) queueRequest(from path, data []byte, arrivedAt time.Time) {
 	}
 }
 
-// takeRequests returns the next requests that are still worth an answer, at most maxBatchSize.
-func (s *Server) takeRequests() (batch []request) {
+// takeRequests returns at most batchSize of the next requests that are still worth an answer, and those that it has passed over.
+// With a batchSize of 0 those are all.
+func (s *Server) takeRequests(batchSize int) (batch, stale []request) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for len(batch) < maxBatchSize {
+	for len(batch) < max(batchSize, 1) {
 		next, found := s.requests.Pop()
 		if !found {
 			break
 		}
-		if time.Since(next.receivedAt) > maxRequestAge {
+		if batchSize == 0 || time.Since(next.receivedAt) > maxRequestAge {
 			s.drops["handshake_stale"]++
+			stale = append(stale, next)
 		} else {
 			batch = append(batch, next)
 		}
 	}
-	return batch
+	return batch, stale
+}
+
+// waitForBacklog returns true once the entry has no backlog, or false if the Server is closed first. A backlog that
+// outlasts maxRequestAge defers every request.
+func (s *Server) waitForBacklog() bool {
+	startedAt := time.Now()
+	return s.waitUntil(timerGranularity, func() bool {
+		if s.canServeRequests() {
+			return true
+		}
+		if time.Since(startedAt) > maxRequestAge {
+			_, stale := s.takeRequests(0)
+			s.deferRequests(stale)
+		}
+		return false
+	})
 }
 
 // answerBatch answers the repeats of an initiation last, so that they get a copy of its response.
@@ -122,11 +140,12 @@ func (s *Server) answerRequests() {
 		case <-s.closed:
 			return
 		}
-		for s.waitUntil(timerGranularity, s.canServeRequests) {
-			batch, startedAt := s.takeRequests(), time.Now()
-			if len(batch) == 0 {
+		for s.waitForBacklog() {
+			batch, stale := s.takeRequests(maxBatchSize)
+			if s.deferRequests(stale); len(batch) == 0 {
 				break
 			}
+			startedAt := time.Now()
 			s.answerBatch(batch)
 			cost := min(max(2*time.Since(startedAt)/time.Duration(len(batch)), minRequestCost), maxRequestCost)
 			for range batch {

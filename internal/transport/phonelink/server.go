@@ -63,6 +63,8 @@ type Config struct {
 	ReadTransition func(epoch uint32) []byte
 	// GetHeight returns the height of the latest block. It answers status requests, and is optional.
 	GetHeight func() uint64
+	// HasRoom reports whether the entry could serve the phones of another one too. It answers status requests, and is optional.
+	HasRoom func() bool
 	// OnFrame receives each frame once and owns it. It runs inside HandleDatagram with no lock held.
 	OnFrame func(session *Session, frame []byte)
 	// OnSession, if not nil, follows the phone's first datagram after a handshake whose frame was built at builtAt.
@@ -81,8 +83,8 @@ type Config struct {
 
 // Statistics holds a Server's totals.
 type Statistics struct {
-	SessionCount, QueuedRequestCount int
-	Handshakes                       uint64
+	SessionCount int
+	Handshakes   uint64
 	// DelayedFrames counts the delivered frames that had waited in the socket for over 100 ms.
 	DelayedFrames uint64
 	// Retransmissions counts the frames that were sent again.
@@ -127,6 +129,9 @@ type Server struct {
 	lastPeriodicAt        time.Time
 	retransmissionLimiter ratelimit.Limiter
 	retransmissionCount   uint64
+	// extraSilence is the argument of the last call of AllowSilence, which was at silenceAllowedAt.
+	extraSilence     time.Duration
+	silenceAllowedAt time.Time
 }
 
 // NewServer starts a Server. Close releases it.
@@ -244,8 +249,32 @@ func (s *Server) GetStatistics() Statistics {
 	defer s.mutex.Unlock()
 	return Statistics{
 		SessionCount: len(s.byIndex), Handshakes: s.handshakeCount, DelayedFrames: s.delayedCount,
-		QueuedRequestCount: s.requests.Len(), Retransmissions: s.retransmissionCount, Drops: maps.Clone(s.drops),
+		Retransmissions: s.retransmissionCount, Drops: maps.Clone(s.drops),
 	}
+}
+
+// CountDevices returns the number of devices with a valid token that have a session, or are about to confirm one.
+func (s *Server) CountDevices() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.byIndex) + len(s.pending.countsByDevice)
+}
+
+// AllowSilence adds extra to Config.IdleTimeout, for the phones that are told now to send nothing for that long. It
+// does not apply to a session whose periodic frames are more frequent than that timeout.
+func (s *Server) AllowSilence(extra time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.extraSilence, s.silenceAllowedAt = extra, time.Now()
+}
+
+// getIdleTimeout takes the period of a session's last periodic frame, or 0. It is called with s.mutex held.
+func (s *Server) getIdleTimeout(now time.Time, period time.Duration) time.Duration {
+	isRegular := period > 0 && period < s.config.IdleTimeout
+	if extended := s.config.IdleTimeout + s.extraSilence; !isRegular && now.Sub(s.silenceAllowedAt) < extended {
+		return extended
+	}
+	return s.config.IdleTimeout
 }
 
 // SetIsolated sets whether the validator is cut off from the others. The phones learn a change at once.

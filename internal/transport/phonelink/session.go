@@ -28,6 +28,7 @@ type Session struct {
 	tokenExpiry              time.Time // local time
 	authority                [32]byte  // of the token
 	frameLimiter, ackLimiter ratelimit.Limiter
+	period                   time.Duration // of the active channel's last periodic frame, or 0
 	deadline                 time.Duration // since server.startedAt, or 0 if none is scheduled
 }
 
@@ -58,7 +59,7 @@ func (s *Session) SendPeriodic(frame []byte, lifetime, period time.Duration) err
 	}
 	now := time.Now()
 	if period > 0 {
-		s.server.lastPeriodicAt = now
+		s.server.lastPeriodicAt, s.period = now, period
 	}
 	if err := s.active.enqueue(outgoingFrame{data: frame, deadline: now.Add(lifetime), period: period}); err != nil {
 		s.server.drops["send_refused"]++
@@ -127,7 +128,7 @@ func newProvisionalRTT(confirmationDelay time.Duration) latency.Estimator {
 
 // advance sends what is due. It returns the session's next deadline, or the zero time if it can be forgotten.
 func (s *Session) advance(now time.Time) time.Time {
-	idleTimeout := s.server.config.IdleTimeout
+	idleTimeout := s.server.getIdleTimeout(now, s.period)
 	if s.active != nil && now.Sub(s.active.lastHeard) < idleTimeout && now.Before(s.tokenExpiry) &&
 		s.server.isCurrentAuthority(now, s.authority) {
 		s.active.postponeRetransmissions(now, s.server.allowRetransmission)
@@ -145,6 +146,6 @@ func (s *Session) advance(now time.Time) time.Time {
 func (s *Session) dropActive() {
 	if s.active != nil {
 		delete(s.server.byIndex, s.active.index)
-		s.active = nil
+		s.active, s.period = nil, 0
 	}
 }

@@ -12,12 +12,20 @@ const (
 	statusSize       = statusHeaderSize + 1 + 8
 )
 
+// The flags of a status response.
+const (
+	statusFlagAvailable = 1 << iota
+	statusFlagRoom
+)
+
 // PeerStatus is a validator's unauthenticated claim. It tells a phone whether a handshake is worth its data, and a
 // removed validator whether its successors have continued the chain.
 type PeerStatus struct {
 	Height uint64
 	// IsAvailable is set by an entry that accepts phones and is not isolated.
 	IsAvailable bool
+	// HasRoom is set if that entry could also serve the phones that an overloaded one would leave to it.
+	HasRoom bool
 }
 
 // StatusRequest is the datagram that asks a validator of any layer for its PeerStatus.
@@ -47,7 +55,9 @@ func (r StatusRequest) ReadResponse(datagram []byte) (status PeerStatus, matches
 		return PeerStatus{}, false
 	}
 	fields := datagram[statusHeaderSize:]
-	return PeerStatus{IsAvailable: fields[0]&1 != 0, Height: binary.BigEndian.Uint64(fields[1:])}, true
+	return PeerStatus{
+		IsAvailable: fields[0]&statusFlagAvailable != 0, HasRoom: fields[0]&statusFlagRoom != 0, Height: binary.BigEndian.Uint64(fields[1:]),
+	}, true
 }
 
 // IsStatusResponse reports whether datagram has the type of a status response.
@@ -63,7 +73,10 @@ func (s *Server) answerStatus(received request) {
 	isIsolated := s.isIsolated
 	s.mutex.Unlock()
 	if !isIsolated && s.config.BuildHandshakeFrame() != nil {
-		response[statusHeaderSize] = 1
+		response[statusHeaderSize] = statusFlagAvailable
+		if s.config.HasRoom != nil && s.config.HasRoom() {
+			response[statusHeaderSize] |= statusFlagRoom
+		}
 	}
 	if s.config.GetHeight != nil {
 		binary.BigEndian.PutUint64(response[statusHeaderSize+1:], s.config.GetHeight())

@@ -266,7 +266,7 @@ func (c *Connection) processDatagram(receivedAt time.Time, from netip.AddrPort, 
 	}
 	receivedAt = c.beginArrival(receivedAt)
 	c.usage.BytesReceived += uint64(udp.Datagram{Address: from, Data: data}.WireSize())
-	isExpected := c.handleResponse(receivedAt, data) || c.handleChallenge(receivedAt, data) ||
+	isExpected := c.handleResponse(receivedAt, data) || c.handleChallenge(receivedAt, data) || c.handleDeferral(receivedAt, data) ||
 		c.handleStatusResponse(receivedAt, data) || c.handleLookupResponse(receivedAt, data) ||
 		c.handleTransport(receivedAt, data)
 	if !isExpected {
@@ -323,26 +323,29 @@ func (c *Connection) handleFrame(now time.Time, source *session, frame []byte) e
 	if err != nil {
 		return err
 	}
-	isBeacon := downlink.Proof != nil || downlink.HasNoNewProof
-	if isBeacon {
-		source.beaconAt, source.leadSpread, source.claimedHeight = now, downlink.LeadSpread, 0
-		source.SetBusy(source.leadSpread > 0)
+	if downlink.Proof != nil || downlink.HasNoNewProof {
+		source.beaconAt, source.claimedHeight = now, 0
+	}
+	if downlink.HasLoad() {
+		source.leadSpread = downlink.LeadSpread
+		c.recordShare(now, source, downlink.Share)
+		source.SetBusy(source.leadSpread > 0 || c.isCongested(now))
 	}
 	if downlink.Proof != nil {
-		if err = c.handleProof(now, source, *downlink.Proof); downlink.Reply == nil {
+		if err = c.handleProof(now, source, *downlink.Proof); !downlink.IsSlotFrame() {
 			c.announcedHeight = max(c.announcedHeight, min(source.height, downlink.Proof.Header.Height))
 		}
 	}
 	if downlink.Reply != nil {
 		c.handleReply(downlink.Tag, downlink.Reply)
 	}
-	if downlink.Reply != nil && isBeacon {
+	if downlink.IsSlotFrame() {
 		c.recordSlotFrame(now, source, downlink.Tag)
 	}
 	if downlink.Suspicion != nil {
 		err = errors.Join(err, c.handleSuspicion(downlink.Suspicion))
 	}
-	c.traceFrame(now, source, downlink.Reply != nil && isBeacon)
+	c.traceFrame(now, source, downlink.IsSlotFrame())
 	// Chunks cannot be verified singly, so they count only while their sender is the entry.
 	if source != c.entries.current {
 		downlink.Chunk = chain.DirectoryChunk{}

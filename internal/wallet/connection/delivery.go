@@ -45,6 +45,8 @@ type entryRecord struct {
 	probeLostAt time.Time
 	// hasLateLoss is set if the last answered probe that has expired lacked a header.
 	hasLateLoss bool
+	overloadRecord
+	deferralRecord
 }
 
 // losesProbes ignores a run of losses that began at a positive score: probes are then frequent, and so are such runs.
@@ -74,8 +76,9 @@ type deliveryState struct {
 	beaconAt time.Time
 	// punctualSlot is that of the last payload packet that the entry acknowledged before its boundary.
 	punctualSlot uint64
-	// leadSpread is that of the last beacon.
+	// leadSpread and share are those of the last beacon.
 	leadSpread uint8
+	share      chain.Share
 	// resumedAt is when the entry was last heard after a silence that exceeded the time between two beacons.
 	resumedAt time.Time
 	// claimedHeight is the latest that another validator has claimed since the last beacon, unverified.
@@ -93,13 +96,16 @@ type deliveryState struct {
 	fallbackUntil time.Time
 }
 
+func (c *Connection) getEntryRecord(linkKey chain.Key) *entryRecord {
+	if c.entries.records[linkKey] == nil {
+		c.entries.records[linkKey] = new(entryRecord)
+	}
+	return c.entries.records[linkKey]
+}
+
 // newDeliveryState returns the state of a new session with the entry that has linkKey.
 func (c *Connection) newDeliveryState(now time.Time, linkKey chain.Key) deliveryState {
-	records := c.entries.records
-	if records[linkKey] == nil {
-		records[linkKey] = new(entryRecord)
-	}
-	state := deliveryState{entryRecord: records[linkKey], heightAt: now}
+	state := deliveryState{entryRecord: c.getEntryRecord(linkKey), heightAt: now}
 	// A new session does not hide a skipped header, but the heights of a longer outage are not the entry's fault.
 	current := c.entries.current
 	if current != nil && current.linkKey == linkKey && !c.isStale(now, current.beaconAt) {
@@ -123,7 +129,7 @@ func (c *Connection) recordHeader(now time.Time, source *session, header chain.H
 		}
 		return
 	}
-	if source.height > 0 && header.Height > source.height+1 {
+	if source.height > 0 && header.Height > source.height+1 && !c.wasLimitedSince(source.heightAt) {
 		if source.previousGapAt, source.missingHeight = source.gapAt, 0; header.Height == source.height+2 {
 			source.missingHeight = source.height + 1
 		}
@@ -155,7 +161,7 @@ func (c *Connection) awaitsReplyOnCutLink(cutLinks chain.CutLinks) bool {
 // recordSlotFrame reads the tag of a slot's frame, which is 0 if the entry forwarded no packet of this phone.
 func (c *Connection) recordSlotFrame(now time.Time, source *session, tag uint8) {
 	if tag != 0 {
-		source.refusedCount, source.unacknowledgedCount = 0, 0
+		source.refusedCount, source.unacknowledgedCount, source.deferralCount = 0, 0, 0
 	} else if c.schedule.lastSession == source && c.schedule.last == nil && source.heightAt.Equal(now) &&
 		c.schedule.lastSendTime.Add(c.getCohortOffset()).Before(c.schedule.lastBoundaryAt) {
 		// The packet left before its boundary, the entry has acknowledged it, and the chain works.
@@ -226,7 +232,7 @@ func (c *Connection) expireAnsweredProbes(now time.Time) {
 		hasGap = hasGap || !isComplete && c.lightClient.Header().Height >= probe.height+headerTimeoutSlots
 		isExpired := c.hasHeaderTimedOut(now, probe.sentAt)
 		wasSuspended := !isExpired && c.lightClient.Header().Slot > probe.slot+headerTimeoutSlots+maxAnswerDelaySlots
-		isExempt := wasSuspended || c.isOffline()
+		isExempt := wasSuspended || c.isOffline() || c.wasLimitedSince(probe.sentAt)
 		isPending := !isExpired || !isComplete && !hasGap
 		if isPending && !isExempt {
 			return
@@ -253,7 +259,7 @@ func (c *Connection) recordLateLoss(probe answeredProbe) {
 }
 
 func (c *Connection) hasHeaderTimedOut(now, start time.Time) bool {
-	return now.Sub(start) > headerTimeoutSlots*c.genesis.Parameters.BlockInterval
+	return c.measureActiveTime(now, start) > headerTimeoutSlots*c.genesis.Parameters.BlockInterval
 }
 
 // checkHeaders reports whether FindHeader has every block that was the latest in a slot from firstSlot to lastSlot,
@@ -286,7 +292,7 @@ func (c *Connection) isOffline() bool { return c.isNetworkDown() && c.entries.an
 
 // isStale reports that an event that is due once per slot last happened over two and a half slots ago.
 func (c *Connection) isStale(now, lastTime time.Time) bool {
-	return now.Sub(lastTime) > c.genesis.Parameters.BlockInterval*5/2
+	return c.measureActiveTime(now, lastTime) > c.genesis.Parameters.BlockInterval*5/2
 }
 
 // sendsOldHeaders reports that the current entry answers, but its headers have stopped or are three slots old.
@@ -301,7 +307,8 @@ func (c *Connection) sendsOldHeaders(now time.Time) bool {
 	case now.Sub(current.resumedAt) < interval*3/2: // The headers were lost in an outage, and the next is not yet due.
 		return false
 	}
-	return c.isStale(now, current.heightAt) || c.genesis.GetSlot(current.ToNetworkTime(now)) >= current.slot+3
+	expectedSlot := current.slot + uint64(c.countSkippedSlots(current.ToLocalTime(c.genesis.GetSlotStart(current.slot))))
+	return c.isStale(now, current.heightAt) || c.genesis.GetSlot(current.ToNetworkTime(now)) >= expectedSlot+3
 }
 
 // needsHeightQueries reports that the phone's roster may be old. An avoided entry can hide that by replaying earlier

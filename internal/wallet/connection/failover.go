@@ -81,6 +81,8 @@ type entrySelector struct {
 	// decideAt is when the phone moves to the standby: just before the next payload packet.
 	decideAt time.Time
 	refusal  error
+	// deferredAt is when any validator last deferred a request.
+	deferredAt time.Time
 
 	contentionState
 	silenceState
@@ -253,7 +255,7 @@ func (c *Connection) advanceEntries(now time.Time) time.Time {
 	next := c.advanceStandby(now)
 	if state.mode != searchNone {
 		if !now.Before(state.searchAt) {
-			state.searchAt, state.lastRoundAt = now.Add(c.sendSearchRound(now)), now
+			state.searchAt, state.lastRoundAt = now.Add(max(c.sendSearchRound(now), c.drawMinRoundInterval(now))), now
 			state.searchRound++
 		}
 		next = gridtimer.Earliest(next, state.searchAt)
@@ -321,7 +323,7 @@ func (c *Connection) enterSearchMode(now time.Time, mode searchMode) {
 	if wasSearching && mode != searchBackups {
 		state.searchAt = gridtimer.Earliest(state.searchAt, pendingAt)
 	}
-	state.searchAt = gridtimer.Latest(state.searchAt, state.lastRoundAt.Add(minRoundInterval))
+	state.searchAt = gridtimer.Latest(state.searchAt, state.lastRoundAt.Add(c.drawMinRoundInterval(now)))
 }
 
 // rankSession returns a lower value for a better candidate, and -1 for one that is not an entry. Faulty mixes can make all
@@ -362,7 +364,8 @@ func (c *Connection) evaluateCandidateSession(now time.Time, candidate *session)
 func (c *Connection) advanceStandby(now time.Time) time.Time {
 	state := &c.entries
 	switch {
-	case state.standby == nil:
+	case state.standby == nil || c.awaitsOwnEntry(now):
+		state.standby = nil
 		return time.Time{}
 	case now.Before(state.standbyAt):
 		return state.standbyAt

@@ -117,8 +117,15 @@ type testPhone struct {
 
 // newPhone returns a phone of account with a new device key. Call start.
 func (n *testNetwork) newPhone(account uint32, link string) *testPhone {
+	return n.newPhoneWithSeed(account, link, func(uint64) bool { return true })
+}
+
+// newPhoneWithSeed is newPhone with a device key whose seed satisfies isSuitable.
+func (n *testNetwork) newPhoneWithSeed(account uint32, link string, isSuitable func(deviceSeed uint64) bool) *testPhone {
 	phone := &testPhone{n: n, account: account, settings: Config{Network: n.network}}
-	_, _ = rand.Read(phone.settings.DeviceKey[:])
+	for isFound := false; !isFound; isFound = isSuitable(DeriveDeviceSeed(phone.settings.DeviceKey)) {
+		_, _ = rand.Read(phone.settings.DeviceKey[:])
+	}
 	var err error
 	phone.settings.Token, err = phonenet.GetIssuer().IssueUnblinded(phonelink.DerivePublicKey(phone.settings.DeviceKey))
 	n.Require(err)
@@ -185,10 +192,5 @@ func (p *testPhone) waitForAnswer(timeout time.Duration) time.Duration {
 // newPhoneOfEntry is newPhone with a device key whose home is entry.
 func (n *testNetwork) newPhoneOfEntry(account uint32, link string, entry chain.ValidatorID) *testPhone {
 	view := n.Chain.Genesis.Directory().GetView()
-	for {
-		phone := n.newPhone(account, link)
-		if view.GetHomeEntry(DeriveDeviceSeed(phone.settings.DeviceKey)) == entry {
-			return phone
-		}
-	}
+	return n.newPhoneWithSeed(account, link, func(seed uint64) bool { return view.GetHomeEntry(seed) == entry })
 }

@@ -30,6 +30,8 @@ const (
 	queryPath
 	// queryRoster precedes a lookup at a member of any layer.
 	queryRoster
+	// queryRoom asks whether the phone should leave its overloaded entry.
+	queryRoom
 )
 
 type statusQuery struct {
@@ -42,6 +44,9 @@ type statusQuery struct {
 
 func (c *Connection) sendStatusQuery(hostPort string, query statusQuery, sockets socketSet) {
 	state := &c.entries
+	if c.isDeferred(c.eventTime, query.linkKey) {
+		return
+	}
 	endpoints := c.listEndpoints(hostPort, true, sockets)
 	if c.isPolling() {
 		endpoints = endpoints[:min(len(endpoints), 1)] // Their order is random.
@@ -96,6 +101,10 @@ func (c *Connection) handleStatus(now time.Time, query statusQuery, status phone
 	state := &c.entries
 	if c.reachesNoEntry() && (query.purpose == queryAvailability || query.purpose == queryRoster) {
 		c.handlePollResponse(now, query, status)
+		return
+	}
+	if query.purpose == queryRoom {
+		c.handleRoomResponse(now, status.HasRoom)
 		return
 	}
 	if query.purpose == queryHeight {

@@ -41,6 +41,7 @@ type schedule struct {
 	lastSession *session
 
 	loopAt, dropAt time.Time
+	turnState
 	// suspicion is the latest verified certificate of failed mixes, or nil.
 	suspicion *suspicion.Certificate
 
@@ -59,6 +60,8 @@ type payloadPacket struct {
 	// slew moves schedule.nominalAt towards sendAt.
 	slew     time.Duration
 	hasProbe bool
+	// isSkipped is set while the entry's Share does not admit the phone in slot.
+	isSkipped bool
 	// isCheck makes the packet cover without asking the wallet: see route.ExitSelector.
 	isCheck bool
 	// isClosed does the same outside the service hours.
@@ -120,7 +123,7 @@ func (c *Connection) beginAnnouncement(now time.Time) bool {
 		return false
 	}
 	packet := c.planPayload(now)
-	if packet.isAnnounced || now.Before(packet.sendAt.Add(-packet.buildLead)) {
+	if packet.isAnnounced || packet.isSkipped || now.Before(packet.sendAt.Add(-packet.buildLead)) {
 		return false
 	}
 	mayCheck := !packet.hasProbe && c.maySuspectExit()
@@ -138,7 +141,7 @@ func (c *Connection) beginPreparation(now time.Time) *payloadPacket {
 		return nil
 	}
 	packet := c.planPayload(now)
-	if packet.isPreparing || now.Before(packet.sendAt.Add(-c.config.PrepareTime)) {
+	if packet.isPreparing || packet.isSkipped || now.Before(packet.sendAt.Add(-c.config.PrepareTime)) {
 		return nil
 	}
 	// A late timer postpones the packet, real or cover, so that the wallet keeps most of its time.
@@ -173,20 +176,23 @@ func (c *Connection) advanceSchedule(now time.Time) time.Time {
 	state, parameters := &c.schedule, c.getParameters()
 	c.expireReplies(now)
 	packet := c.planPayload(now)
+	c.advanceSkip(now, packet)
 	if packet.isPreparing && !now.Before(packet.sendAt) {
 		if state.last != nil {
 			c.usage.LateFrames++
 		}
 		state.next, state.last, state.lastSlot, state.lastSendTime = nil, nil, packet.slot, now
-		state.lastBoundaryAt = packet.boundaryAt
+		state.lastBoundaryAt, state.skipCount = packet.boundaryAt, 0
 		state.nominalAt = state.nominalAt.Add(c.genesis.Parameters.BlockInterval + packet.slew)
 		c.sendPayload(now, packet)
 		packet = c.planPayload(now)
 	}
 	next := packet.sendAt
-	if buildAt := packet.sendAt.Add(-packet.buildLead); now.Before(buildAt) || !packet.isAnnounced {
+	switch buildAt := packet.sendAt.Add(-packet.buildLead); {
+	case packet.isSkipped:
+	case now.Before(buildAt) || !packet.isAnnounced:
 		next = buildAt
-	} else {
+	default:
 		c.refreshEnvelope(packet)
 		if !packet.isPreparing {
 			next = packet.sendAt.Add(-c.config.PrepareTime)

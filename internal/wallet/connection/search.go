@@ -180,7 +180,7 @@ func (c *Connection) findAttempt(linkKey chain.Key) int {
 func (c *Connection) sendInitiations(now time.Time, entry chain.ValidatorID, level priority, endpoints ...endpoint) {
 	state, member := &c.entries, &c.lightClient.GetView().Roster.Members[entry]
 	index := c.findAttempt(member.LinkKey)
-	if len(endpoints) == 0 {
+	if len(endpoints) == 0 || c.isDeferred(now, member.LinkKey) {
 		return
 	}
 	if index >= 0 && len(state.attempts[index].endpoints)+len(endpoints) > phonelink.MaxRepeats {

@@ -109,7 +109,7 @@ func (c *Connection) advanceOverduePing(now time.Time) time.Time {
 	isHalted := current.beaconAt.Sub(current.heightAt) > interval/2
 	// On a fast network, the slot's frame follows the hand-off at once.
 	hasFrame := current.beaconAt.After(boundary.Add(c.getParameters().HandoffOffset))
-	if isHalted || hasFrame {
+	if isHalted || hasFrame || c.isCongested(now) { // No frame is due in a skipped slot either.
 		return time.Time{}
 	}
 	if packet.hasOverduePing {
@@ -162,6 +162,9 @@ func (c *Connection) advancePings(now time.Time) time.Time {
 	delay, interval := 2*c.getResponseTimeout(), c.genesis.Parameters.BlockInterval/4
 	if state.current.leadSpread > 0 {
 		delay = max(delay, interval) // A busy entry's acknowledgements wait for its mix packets.
+	}
+	if c.isCongested(now) {
+		interval = c.genesis.Parameters.BlockInterval
 	}
 	pingAt := gridtimer.Latest(state.current.unansweredSince.Add(delay), state.pingedAt.Add(interval))
 	if c.isSlotted() && state.current.leadSpread == 0 {

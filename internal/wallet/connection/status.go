@@ -16,6 +16,7 @@ type Status struct {
 	Connected, Ready bool
 	IsNetworkDown    bool
 	NeedsUpdate      bool
+	IsOverloaded     bool
 	Problem          string
 	Entry            int
 	UsesFallback     bool
@@ -69,7 +70,7 @@ func (c *Connection) GetStatus() Status {
 		status.FirstSessionAt = c.firstSessionAt
 		status.Connected, status.Entry = c.socket != nil && state.mode != searchBackups, int(current.entry)
 		status.NetworkTime, status.RTT = current.ToNetworkTime(now.Add(-c.sendDelay/2)), max(current.RTT()-c.sendDelay, 0)
-		status.UsesFallback = current.endpoint.isFallback
+		status.UsesFallback, status.IsOverloaded = current.endpoint.isFallback, status.Connected && current.share.IsPartial()
 		if c.isSlotted() {
 			status.Lead = c.getLead() + c.getCohortOffset()
 		}
@@ -81,6 +82,8 @@ func (c *Connection) GetStatus() Status {
 		status.Problem = "the device token has expired; request a new one from a registrar"
 	case !status.Connected && errors.Is(state.refusal, token.ErrInvalid):
 		status.Problem = "the device token is not valid on this network"
+	case c.awaitsOwnEntry(now):
+		status.IsOverloaded, status.Problem = true, "the entry is overloaded"
 	case c.isNetworkDown():
 		status.IsNetworkDown, status.Problem = true, "the network is down or out of reach"
 	case !status.Connected:
@@ -106,8 +109,8 @@ func (c *Connection) computeForecast(now time.Time) *Forecast {
 	}
 	next := c.planPayload(now)
 	forecast := &Forecast{
-		NextAnswer:     max(next.sendAt.Sub(now), 0) + sendToAnswer,
-		PacketInterval: parameters.BlockInterval,
+		NextAnswer:     max(c.getNextTurn(next).Sub(now), 0) + sendToAnswer,
+		PacketInterval: time.Duration(float64(parameters.BlockInterval) / c.entries.current.share.GetFraction()),
 	}
 	if !next.isPreparing {
 		forecast.LastAnswer = c.schedule.lastSendTime.Add(sendToAnswer).Sub(now)
@@ -135,8 +138,8 @@ func (c *Connection) GetLatestHeader() (chain.Header, []chain.Transition) {
 	return c.lightClient.Header(), c.lightClient.ListTransitions()
 }
 
-// CountSlotsWithoutBlock returns the age of the latest header by the entry's clock. It ignores one of the present slot
-// that came only with a reply, because the next packet must not depend on that.
+// CountSlotsWithoutBlock returns the age of the latest header by the entry's clock, without the skipped slots. It ignores
+// one of the present slot that came only with a reply, because the next packet must not depend on that.
 func (c *Connection) CountSlotsWithoutBlock() uint64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -147,7 +150,8 @@ func (c *Connection) CountSlotsWithoutBlock() uint64 {
 	if count := len(c.headers); header.Slot >= slot && header.Height > c.announcedHeight && count > 1 {
 		header = c.headers[count-2].proof.Header
 	}
-	return slot - min(slot, header.Slot)
+	skippedCount := c.countSkippedSlots(c.entries.current.ToLocalTime(c.genesis.GetSlotStart(header.Slot)))
+	return slot - min(slot, header.Slot+uint64(skippedCount))
 }
 
 // GetParameters returns the parameters of the latest verified roster.

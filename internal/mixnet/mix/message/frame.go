@@ -119,7 +119,7 @@ const (
 // MinSlotFrameSize is the size of a slot's frame with a reply and the shortest compact proof.
 const MinSlotFrameSize = 1 + 4 + 2*len(chain.Hash{}) + len(chain.Signature{}) + 1 + ReplySize
 
-// The first byte of a downlink frame says which sections follow, in this order.
+// The first byte of a downlink frame says which sections follow, in this order. A tag alone replaces the reply.
 const (
 	hasProof = 1 << iota
 	hasCompactProof
@@ -128,8 +128,11 @@ const (
 	hasChunk
 	hasNoNewProof
 	hasLeadSpread
-	sectionLimit
+	hasTagOnly
 )
+
+// hasShare is added to the lead spread if a chain.Share follows.
+const hasShare = 0x80
 
 // Downlink is a frame from an entry. Its sections depend only on the schedule and on public state.
 type Downlink struct {
@@ -142,11 +145,25 @@ type Downlink struct {
 	// LeadSpread is the time over which a busy entry's phones spread their payload packets, in hundredths of a slot.
 	// It comes with the beacon.
 	LeadSpread uint8
+	// Share comes with the beacon, and says which slots the phones of an overloaded entry skip.
+	Share chain.Share
 	// Reply is nil or has ReplySize bytes. Tag is that of the Uplink that it answers.
-	Reply     []byte
-	Tag       uint8
-	Suspicion *suspicion.Certificate
-	Chunk     chain.DirectoryChunk
+	Reply []byte
+	Tag   uint8
+	// FollowsReply marks a beacon whose reply, with Tag, came in an earlier frame.
+	FollowsReply bool
+	Suspicion    *suspicion.Certificate
+	Chunk        chain.DirectoryChunk
+}
+
+// HasLoad reports whether LeadSpread and Share are valid, as they are in a beacon and in a frame with nothing else.
+func (d Downlink) HasLoad() bool {
+	return d.Proof != nil || d.HasNoNewProof || d.Reply == nil && !d.FollowsReply && d.Suspicion == nil && len(d.Chunk.Data) == 0
+}
+
+// IsSlotFrame reports whether d is the one frame that ends a slot of the slotted schedule.
+func (d Downlink) IsSlotFrame() bool {
+	return (d.Proof != nil || d.HasNoNewProof) && (d.Reply != nil || d.FollowsReply)
 }
 
 // ComputeViewDigest identifies the fields of header that most blocks leave unchanged.
@@ -172,13 +189,19 @@ func (d Downlink) Encode() []byte {
 	if d.HasNoNewProof {
 		frame[0] |= hasNoNewProof
 	}
-	if d.LeadSpread > 0 {
+	if d.Share.IsPartial() {
+		frame[0] |= hasLeadSpread
+		frame = append(frame, d.LeadSpread|hasShare, d.Share.Depth, d.Share.GroupCount)
+	} else if d.LeadSpread > 0 {
 		frame[0] |= hasLeadSpread
 		frame = append(frame, d.LeadSpread)
 	}
 	if d.Reply != nil {
 		frame[0] |= hasReply
 		frame = append(append(frame, d.Tag), d.Reply...)
+	} else if d.FollowsReply {
+		frame[0] |= hasTagOnly
+		frame = append(frame, d.Tag)
 	}
 	if d.Suspicion != nil {
 		frame[0] |= hasSuspicion
@@ -204,13 +227,22 @@ func readCompactCertificate(reader *wire.Reader) chain.Certificate {
 	return chain.Certificate{Round: uint32(round), Signers: chain.ReadBitmap(reader), Signature: chain.ReadSignature(reader)}
 }
 
+func readLoad(reader *wire.Reader) (leadSpread uint8, share chain.Share) {
+	if leadSpread = reader.Uint8(); leadSpread&hasShare != 0 {
+		if share = (chain.Share{Depth: reader.Uint8(), GroupCount: reader.Uint8()}); !share.IsPartial() || !share.IsValid() {
+			reader.Fail("invalid share of %d groups at depth %d", share.GroupCount, share.Depth)
+		}
+	}
+	return leadSpread &^ hasShare, share
+}
+
 // DecodeDownlink parses frame, which the result aliases. known supplies the fields that a compact proof omits.
 func DecodeDownlink(frame []byte, known chain.Header) (Downlink, error) {
 	reader := wire.NewReader(frame)
 	sections := reader.Uint8()
 	downlink := Downlink{IsCompact: sections&hasCompactProof != 0, HasNoNewProof: sections&hasNoNewProof != 0}
 	switch {
-	case sections >= sectionLimit || downlink.IsCompact && sections&hasProof != 0:
+	case sections&hasTagOnly != 0 && sections&hasReply != 0 || downlink.IsCompact && sections&hasProof != 0:
 		reader.Fail("invalid downlink sections %#x", sections)
 	case downlink.IsCompact:
 		known.Height = reader.Uvarint()
@@ -221,10 +253,12 @@ func DecodeDownlink(frame []byte, known chain.Header) (Downlink, error) {
 		downlink.Proof = new(chain.ReadBlockProof(reader))
 	}
 	if sections&hasLeadSpread != 0 {
-		downlink.LeadSpread = reader.Uint8()
+		downlink.LeadSpread, downlink.Share = readLoad(reader)
 	}
 	if sections&hasReply != 0 {
 		downlink.Tag, downlink.Reply = reader.Uint8(), reader.Bytes(ReplySize)
+	} else if sections&hasTagOnly != 0 {
+		downlink.Tag, downlink.FollowsReply = reader.Uint8(), true
 	}
 	if sections&hasSuspicion != 0 {
 		downlink.Suspicion = new(suspicion.ReadCertificate(reader))

@@ -1,0 +1,90 @@
+package connection
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
+	"github.com/bilvana/mixledger/internal/chain"
+)
+
+// An entry that defers a request is alive and overloaded. The phone sends it no request for a random time, which doubles
+// with each deferral. If it is the phone's own entry, the whole search waits: the backups are probably as loaded, and a
+// move would divide the phone's group. A deferral proves nothing, so that applies only maxAwaitedDeferrals times.
+const (
+	// The first wait is up to firstDeferralPercent of a slot, and no wait is over maxDeferralSlots.
+	firstDeferralPercent, maxDeferralSlots = 20, 3
+	maxAwaitedDeferrals                    = 5
+	// For congestedSlots after a deferral or a partial Share, the phone starts about one round of a search and one ping in
+	// a slot. Otherwise a search would cost the entries more datagrams than a session.
+	congestedSlots = 6
+)
+
+// deferralRecord is the part of entryRecord that counts deferrals since the entry last forwarded a packet.
+type deferralRecord struct {
+	deferralCount int
+	deferredUntil time.Time
+}
+
+// handleDeferral reports whether data deferred a handshake or a status request.
+func (c *Connection) handleDeferral(now time.Time, data []byte) bool {
+	state := &c.entries
+	if index := slices.IndexFunc(state.attempts, func(pending *attempt) bool { return pending.MatchesDeferral(data) }); index >= 0 {
+		c.recordDeferral(now, state.attempts[index].linkKey, state.attempts[index].endpoints[0])
+		return true
+	}
+	index := slices.IndexFunc(state.statusQueries, func(query statusQuery) bool { return query.request.MatchesDeferral(data) })
+	if index >= 0 {
+		c.recordDeferral(now, state.statusQueries[index].linkKey, state.statusQueries[index].to)
+		state.statusQueries = slices.Delete(state.statusQueries, index, index+1)
+	}
+	return index >= 0
+}
+
+func (c *Connection) recordDeferral(now time.Time, linkKey chain.Key, from endpoint) {
+	state, interval := &c.entries, c.genesis.Parameters.BlockInterval
+	state.deferredAt, state.searchAt = now, gridtimer.Latest(state.searchAt, state.lastRoundAt.Add(interval/2))
+	if state.current != nil {
+		state.current.SetBusy(true)
+	}
+	if c.findRank(linkKey) < 0 || c.isDeferred(now, linkKey) {
+		return
+	}
+	record := c.getEntryRecord(linkKey)
+	limit := interval * firstDeferralPercent / 100 << min(record.deferralCount, maxBackoffDoublings)
+	record.deferralCount, record.deferredUntil = record.deferralCount+1, now.Add(c.drawJitter(min(limit, maxDeferralSlots*interval)))
+	if linkKey != c.getLinkKey(state.ranking[0]) || !c.awaitsOwnEntry(now) {
+		return
+	}
+	state.searchRound, state.searchAt, state.pingedAt = 0, record.deferredUntil, record.deferredUntil
+	if !from.isFallback {
+		state.lastUDPReceiveTime = gridtimer.Latest(state.lastUDPReceiveTime, record.deferredUntil)
+	}
+}
+
+func (c *Connection) isCongested(now time.Time) bool {
+	return now.Sub(gridtimer.Latest(c.entries.deferredAt, c.schedule.limitedAt)) < congestedSlots*c.genesis.Parameters.BlockInterval
+}
+
+// drawMinRoundInterval returns the least time between two rounds of a search.
+func (c *Connection) drawMinRoundInterval(now time.Time) time.Duration {
+	if c.isCongested(now) {
+		return max(c.drawJitter(c.genesis.Parameters.BlockInterval*3/2), minRoundInterval)
+	}
+	return minRoundInterval
+}
+
+func (c *Connection) isDeferred(now time.Time, linkKey chain.Key) bool {
+	record := c.entries.records[linkKey]
+	return record != nil && now.Before(record.deferredUntil)
+}
+
+// awaitsOwnEntry reports that the search waits for the phone's own entry, which has deferred it.
+func (c *Connection) awaitsOwnEntry(now time.Time) bool {
+	state := &c.entries
+	if state.mode != searchBackups || state.current != nil && !c.isCurrentEntry(state.ranking[0]) {
+		return false
+	}
+	linkKey := c.getLinkKey(state.ranking[0])
+	return c.isDeferred(now, linkKey) && state.records[linkKey].deferralCount <= maxAwaitedDeferrals
+}
