@@ -87,6 +87,11 @@ groups:
         for: 2h
         labels: {severity: critical}
         annotations: {summary: "Too few validators hold some old blocks. Restart or replace the unreachable ones."}
+      - alert: MixledgerProposalOpen
+        expr: mixledger_unapproved_proposals > 0
+        for: 10m
+        labels: {severity: info}
+        annotations: {summary: "A proposal awaits your decision. The page /network shows its effect."}
       - alert: MixledgerEquivocation
         expr: mixledger_equivocations > 0
         for: 0m

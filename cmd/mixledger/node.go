@@ -47,7 +47,7 @@ func (c *nodeCommand) runValidator(ctx context.Context, adjust func(*node.Enviro
 		} else if successor != "" {
 			// From here on SIGTERM ends the process at once. The successor would not learn of one that was caught.
 			if signal.Reset(os.Interrupt, syscall.SIGTERM); ctx.Err() != nil {
-				return nil
+				return nil //nolint:nilerr // A signal is an ordinary end.
 			}
 			return release.Exec(successor)
 		}

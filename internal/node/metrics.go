@@ -46,6 +46,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 			emit("member_down", "1 for each member that does not vote reliably.", 1, prometheus.Labels{"member": member.Name, "state": string(member.State)})
 		}
 	}
+	emit("unapproved_proposals", "Open proposals that this validator has not approved.", float64(len(status.UnapprovedProposals)), nil)
 	emit("height", "Height of the last saved block.", float64(status.Height), nil)
 	emit("block_age_seconds", "Time since the last block was saved.", status.BlockAge.Seconds(), nil)
 	emit("round", "Consensus round of the next height.", float64(status.Replica.Round), nil)

@@ -140,6 +140,9 @@ func (s *Status) listNetworkRows() []ReportRow {
 	if len(standby) > 0 {
 		rows = append(rows, ReportRow{"Standby", formatNames(standby), false})
 	}
+	if count := len(s.UnapprovedProposals); count > 0 {
+		rows = append(rows, ReportRow{"Proposals", fmt.Sprintf("%d open without your approval; see `mixledger roster proposals`", count), false})
+	}
 	return slices.Concat(rows, s.listRouterRows(), s.listLayerRows(), s.listCapacityRows(), s.listCohortRows())
 }
 

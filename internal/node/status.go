@@ -28,6 +28,8 @@ type Status struct {
 	// Upgrade is scheduled, and its restart is not known to be complete.
 	Upgrade         *chain.Upgrade `json:"upgrade,omitempty"`
 	IsUpgradeStaged bool           `json:"upgrade_staged,omitempty"`
+	// UnapprovedProposals holds the numbers of the open proposals that this member has not approved.
+	UnapprovedProposals []uint32 `json:"unapproved_proposals,omitempty"`
 	// Serving reports that the validator is a member, has caught up and knows network time. It then mixes and
 	// answers, also while the chain is halted.
 	Serving bool `json:"serving"`
@@ -147,6 +149,11 @@ func (n *Node) GetStatus() Status {
 	}
 	if roster.Has(state.Self) {
 		status.Name, status.Layer = roster.Members[state.Self].Name, roster.Members[state.Self].Layer
+		for _, open := range state.Directory.Governance.Proposals {
+			if !open.Approvers.Has(state.Self) {
+				status.UnapprovedProposals = append(status.UnapprovedProposals, open.Number)
+			}
+		}
 	}
 	if replicaStatus.DiskIsCopy && status.Origin.Kind != OriginCopy {
 		status.Origin = Origin{OriginCopy, "the signing state is older than " + originMarkerFile}

@@ -96,7 +96,9 @@ func (n *Node) buildNetworkReport(roster *chain.Roster) overview.Report {
 	}
 	for _, member := range status.Members {
 		if roster.Has(member.ID) {
-			report.Members[member.ID] = overview.Observation{State: string(member.State), Summary: n.summaries.GetSummary(roster, member.ID)}
+			report.Members[member.ID] = overview.Observation{
+				State: string(member.State), IsOnStandby: member.IsOnStandby, Summary: n.summaries.GetSummary(roster, member.ID),
+			}
 		}
 	}
 	for _, proposal := range n.ListProposals() {

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/lab/inprocess"
-	"github.com/bilvana/mixledger/internal/node"
 	"github.com/bilvana/mixledger/internal/office/api"
 	"github.com/bilvana/mixledger/internal/office/networkpage"
 	"github.com/bilvana/mixledger/internal/storage/keyfile"
@@ -53,10 +53,20 @@ func TestOperatorsAndTheOfficeSeeEveryMemberAlsoInAHalt(t *testing.T) {
 			t.Errorf("a validator sent 3 peers %d B in a minute, expected at most %d B each", sentBytes, maxBytesPerPeer)
 		}
 
+		number, err := n.GetAdmin(1).Propose(t.Context(), chain.Proposal{Parameters: chain.ParameterValues{"collector_count": []byte("2")}})
+		n.RequireNoError(err)
+		n.RequireNoError(n.GetAdmin(1).Approve(t.Context(), number))
+		time.Sleep(time.Second)
+		requireResponse(t, n, 0, "/", "1 open without your approval")
+		requireResponse(t, n, 0, "/metrics", "mixledger_unapproved_proposals 1")
+		requireResponse(t, n, 1, "/metrics", "mixledger_unapproved_proposals 0")
+
 		n.StopValidators(2, 3)
-		n.WaitForStatus(0, "a long halt", func(status node.Status) bool { return status.BlockAge > 4*time.Minute })
-		requireEverywhere("/network", "2 of 4 members have a current one; stake 0 of 4", "no quorum", "unreachable<td class=\"warning\">outdated", "<td>under 200")
+		time.Sleep(210 * time.Second)
+		requireEverywhere("/network", "2 of 4 members have a current one; stake 0 of 4", "no quorum", "Approved by stake 1 of 4",
+			"unreachable<td class=\"warning\">outdated")
 		requireEverywhere("/network/metrics", "mixledger_network_halted 1", "mixledger_network_tolerated_failures -1",
+			`mixledger_network_member_phones{member="validator-000"}`,
 			`mixledger_network_member_ready{member="validator-001"} 0`, `mixledger_network_member_reporting{member="validator-002"} 0`)
 	})
 }

@@ -86,13 +86,14 @@ func (a Admin) sendRequest(request *http.Request, result any) error {
 // GetStatus returns the validator's status.
 func (a Admin) GetStatus(ctx context.Context) (status node.Status, err error) {
 	err = a.call(ctx, http.MethodGet, "/status", nil, &status)
-	if err != nil {
+	switch {
+	case err != nil:
 		return node.Status{}, err
-	} else if status.ProgramFormat != chain.CurrentFormat && status.ProgramFormat >= chain.Format5 {
+	case status.ProgramFormat < chain.Format5:
+		return node.Status{}, errors.New("the validator runs another release; restart it with this binary first")
+	case status.ProgramFormat != chain.CurrentFormat:
 		return node.Status{}, fmt.Errorf("the validator runs version %s, of format %d; use that release's binary for commands",
 			status.Version, status.ProgramFormat)
-	} else if status.ProgramFormat != chain.CurrentFormat {
-		return node.Status{}, errors.New("the validator runs another release; restart it with this binary first")
 	}
 	// A removed validator's keys are erased.
 	if key, keyErr := node.LoadVoteKey(a.directory); keyErr == nil && status.VoteKey != key.PublicKey() {

@@ -52,7 +52,7 @@ func newTestNetwork(t *testing.T, memberCount int) *testNetwork {
 			summary.Slot, state = testSlot-maxAgeSlots-1, "unreachable"
 		}
 		summary.Signature = n.Sign(t, chaintest.NewBitmap(signer), summary.BuildSignBytes(n.Genesis.ID()))
-		n.report.Members[id] = Observation{state, summary.Append(nil)}
+		n.report.Members[id] = Observation{state, id == 5, summary.Append(nil)}
 	}
 	return n
 }
@@ -76,7 +76,7 @@ func TestPageShowsOnlyVerifiedSummariesAndKeepsTextAsText(t *testing.T) {
 	getName := func(id int) string { return regexp.QuoteMeta(n.Directory.Roster.Members[id].Name) }
 	page, metrics := n.readPath(t, "/network"), n.readPath(t, "/network/metrics")
 	expected := "(?s)7 of 9 members have a current one; stake 6 of 9 .*" + getName(4) + "<.*outdated, 3 min ago.*" + getName(2) + "<.*not ready.*" +
-		getName(3) + "<.*invalid signature.*" + getName(0) + `<.*"warning">200 GB, 12 days.*` + getName(1) + `<.*"warning">500 ms.*</html>`
+		getName(3) + "<.*invalid signature.*" + getName(0) + `<.*"warning">200 GB, 12 days.*` + getName(1) + `<.*"warning">500 ms.*<td>voting, standby<.*</html>`
 	if !regexp.MustCompile(expected).MatchString(page) || strings.Contains(page, "<img") {
 		t.Errorf("page holds the markup of a report, or does not match %s:\n%s", expected, page)
 	}

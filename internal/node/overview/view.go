@@ -42,8 +42,9 @@ type Row struct {
 
 // Observation is what the observer knows of one member.
 type Observation struct {
-	State   string `json:"state"`
-	Summary []byte `json:"summary,omitempty"`
+	State       string `json:"state"`
+	IsOnStandby bool   `json:"standby,omitempty"` // it is too distant to mix, which is no fault
+	Summary     []byte `json:"summary,omitempty"`
 }
 
 // Proposal describes an open proposal.
@@ -73,7 +74,8 @@ type View struct {
 // MemberView is one row of the page.
 type MemberView struct {
 	chain.Member
-	State string
+	State       string
+	IsOnStandby bool
 	// Summary is nil if the observer has none, or if its signature is invalid.
 	Summary             *Summary
 	HasInvalidSignature bool
@@ -108,7 +110,7 @@ func BuildView(genesis *chain.Genesis, roster *chain.Roster, report Report, slot
 	view := &View{Report: report, NetworkName: genesis.Name, TotalStake: roster.TotalStake()}
 	for id := range roster.Occupied().All() {
 		observation := report.Members[id]
-		member := MemberView{Member: roster.Members[id], State: cmp.Or(observation.State, "unknown")}
+		member := MemberView{Member: roster.Members[id], State: cmp.Or(observation.State, "unknown"), IsOnStandby: observation.IsOnStandby}
 		if summary, err := wire.Decode(observation.Summary, ReadSummary); err == nil && verify(member.VoteKey, &summary) {
 			ageSlots := slot - min(slot, summary.Slot)
 			member.Summary, member.IsCurrent = &summary, ageSlots <= maxAgeSlots

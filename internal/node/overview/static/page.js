@@ -46,7 +46,9 @@ async function refreshSections() {
     // A closed proposal would move another one's button under the pointer.
     const isAtButton = document.querySelector("button:enabled:is(:hover, :focus)") !== null;
     for (const id of isAtButton ? ["state", "members"] : ["state", "proposals", "members"]) {
-      getElement(id).replaceChildren(...getElement(id, page).children);
+      if (!getElement(id).isEqualNode(getElement(id, page))) {
+        getElement(id).replaceChildren(...getElement(id, page).childNodes);
+      }
     }
     document.title = page.title;
     answeredAt = Date.now();
