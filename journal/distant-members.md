@@ -45,7 +45,9 @@ So 0.18 s beyond the median costs 0.8 s and no slot, and 0.33 s costs slots. The
 ## A second measurement
 
 One stall during the heartbeats spoils all of a validator's samples, and its phones would move twice. I meant to confirm a claim with the observer's own round trip, but that is no second sample: the stalled member's late reading of a heartbeat
-is in the next echo too. The minimum of two slots would cost a slot. So a member that is about to announce a remote distance asks all peers for a heartbeat again, within the same cycle.
+is in the next echo too. The minimum of two slots would cost a slot. So a member that is about to announce a long distance asks all peers for a heartbeat again, within the same cycle.
+
+I first asked 0.4 s after the heartbeats. `TestSlowLinksAreNotExcluded` showed that a large block in a slow downlink's queue delays both samples. The second one is now taken at 8.7 s, when blocks and replies have passed, and the shorter one counts.
 
 ## Pairs, and the distant validator's own transactions
 

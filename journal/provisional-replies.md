@@ -27,6 +27,7 @@ that gains one in sixteen, which bounds the cost at 2.5%. With an empty bucket a
 A middle uploads its replies twice: 0.1 s more at the design point, and 1.6 s at a million phones, where the uplink is the limit. So there is no provisional release above 0.25 s of upload, which is 1,950 packets at 20 Mbit/s.
 
 The middle's 0.45 s and the entry's 0.36 s are just above the spread of a healthy slot on the separate machines. A provisional bundle that the final one follows at once only delays it.
+For the same reason there is none if the release is due within 0.2 s anyway, as it is when one mix answers no ping or has used up its allowance. Without that rule each failure of one exit cost all phones a frame, which `TestOneMixThatFakesAFailureAddsAtMostHalfASecond` found.
 
 ## Measured
 

@@ -19,6 +19,8 @@ const (
 	// The provisional release is due this share of the reply drain after half of the bundles have arrived. Healthy
 	// mixes differ by less.
 	middleProvisionalPercent, entryProvisionalPercent = 30, 24
+	// A batch whose release is due within minProvisionalGain has no provisional one, as after the failure of one mix.
+	minProvisionalGain = 200 * time.Millisecond
 	// A second frame is a third of a phone's data in its slot. So an entry sends one in at most maxProvisionalBurst
 	// slots in a row, and in one of provisionalIntervalSlots on average.
 	provisionalIntervalSlots, maxProvisionalBurst = 16, 4

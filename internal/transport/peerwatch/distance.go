@@ -18,48 +18,79 @@ const (
 	// A member is remote from standbyMargin beyond the median distance, until it is back within returnMargin. A quarter
 	// of the members at standbyMargin add 0.8 s to every payment, and a little further they lose slots.
 	standbyMargin, returnMargin = 200 * time.Millisecond, 150 * time.Millisecond
+	// The second measurement is checkPercent of a slot after the evaluation, when blocks and replies have passed.
+	checkPercent = 17
 )
 
 // distanceState is what a validator knows of one member's distance.
 type distanceState struct {
-	// roundTrip is that of the last echo, and distance the last that the member has announced, or 0.
-	roundTrip, distance time.Duration
-	isRemote            bool
+	// roundTrip is the shortest of the last cycle that had an echo. isRoundTripOld means that this cycle has had none.
+	roundTrip      time.Duration
+	isRoundTripOld bool
+	// distance is the last that the member has announced, or 0.
+	distance time.Duration
+	isRemote bool
 }
 
-// distances holds the results of the last evaluation, which are 0 while unknown.
+func (s *distanceState) recordRoundTrip(roundTrip time.Duration) {
+	if roundTrip = max(roundTrip, time.Millisecond); s.isRoundTripOld || s.roundTrip == 0 || roundTrip < s.roundTrip {
+		s.roundTrip, s.isRoundTripOld = roundTrip, false
+	}
+}
+
+// distances holds the one that this validator announces and the median, which are 0 while unknown.
 type distances struct {
 	own, median time.Duration
-	// needsCheck makes this cycle measure every round trip again.
-	needsCheck bool
+	// checkAt is when this cycle measures every round trip again, or zero. isChecked is set from then on.
+	checkAt   time.Time
+	isChecked bool
 }
 
-// measureDistance returns the round trip within which a third of the stake has answered in this cycle, or 0. That third
+// measureDistance returns the round trip within which a third of the stake answers, or 0. That third
 // includes an honest member, and honest members alone suffice for it.
 func (w *Watcher) measureDistance() time.Duration {
 	answered := slices.DeleteFunc(slices.Collect(w.listPeers().All()), func(id chain.ValidatorID) bool {
 		state := &w.peers[id]
-		return state.heardAt.Before(w.cycleStart) || state.echoedAt.IsZero() || !w.hasRecentEcho(state)
+		return state.roundTrip == 0 || state.isSilent || state.isDeaf
 	})
 	slices.SortFunc(answered, func(a, b chain.ValidatorID) int { return cmp.Compare(w.peers[a].roundTrip, w.peers[b].roundTrip) })
 	var stake uint64
 	for _, id := range answered {
 		if stake += w.roster.Members[id].Stake; w.roster.IncludesHonest(stake) {
-			return max(w.peers[id].roundTrip, time.Millisecond)
+			return w.peers[id].roundTrip
 		}
 	}
 	return 0
 }
 
-// planDistanceCheck asks for a second measurement before this validator first announces a distance that is remote. One
-// stall during the heartbeats would otherwise move its phones twice.
-func (w *Watcher) planDistanceCheck() {
-	limit := w.distances.median + standbyMargin
-	w.distances.needsCheck = w.distances.own <= limit && w.measureDistance() > limit
+// advanceDistanceCheck asks the peers for a heartbeat once that is due, and until then returns that time.
+func (w *Watcher) advanceDistanceCheck(now time.Time) time.Time {
+	if state := &w.distances; !state.checkAt.IsZero() && !now.Before(state.checkAt) {
+		state.checkAt, state.isChecked = time.Time{}, true
+		for id := range w.listPeers().All() {
+			if !w.peers[id].isSilent && !w.peers[id].hasSlowRoundTrip { // The others have had their request.
+				w.requests.pending.Set(id)
+			}
+		}
+	}
+	return w.distances.checkAt
 }
 
-// evaluateDistances compares the announced distances, and then measures the own one for the next heartbeats.
-func (w *Watcher) evaluateDistances() {
+// updateOwnDistance precedes the heartbeats. A long distance counts only after a second measurement, since a stall or a
+// large block in the downlink's queue can delay all heartbeats of a slot.
+func (w *Watcher) updateOwnDistance() {
+	state := &w.distances
+	if distance := w.measureDistance(); distance > 0 && (state.isChecked || distance <= state.median+returnMargin) {
+		state.own = distance
+	}
+	state.checkAt, state.isChecked = time.Time{}, false
+	for id := range w.peers {
+		w.peers[id].isRoundTripOld = true
+	}
+}
+
+// evaluateDistances compares the announced distances, and plans a second measurement if the own one seems long.
+func (w *Watcher) evaluateDistances(now time.Time) {
 	if w.roster.Has(w.self) {
 		w.peers[w.self].distance = w.distances.own
 	}
@@ -73,7 +104,9 @@ func (w *Watcher) evaluateDistances() {
 			state.isRemote = excess > standbyMargin || state.isRemote && excess > returnMargin
 		}
 	}
-	w.distances.own, w.distances.needsCheck = cmp.Or(w.measureDistance(), w.distances.own), false
+	if w.measureDistance() > w.distances.median+returnMargin {
+		w.distances.checkAt = now.Add(w.getInterval() * checkPercent / 100)
+	}
 }
 
 // applyStandby puts the remote members on standby, the furthest first, while at least half of their layer's running members

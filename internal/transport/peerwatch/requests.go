@@ -54,7 +54,7 @@ func (w *Watcher) needsRequest(now time.Time, state *peer) bool {
 		return !w.hasRecentOffset(now, state)
 	}
 	return state.heardAt.Before(w.cycleStart) || !state.ready || !w.hasRecentEcho(state) || state.hasSlowRoundTrip ||
-		!w.hasRecentOffset(now, state) || w.distances.needsCheck
+		!w.hasRecentOffset(now, state) || w.distances.isChecked
 }
 
 // sendRequests sends the batch that is due, and returns the time of the next one or the zero time. Each validator starts

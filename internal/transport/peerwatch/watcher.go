@@ -180,6 +180,7 @@ func (w *Watcher) Run() {
 		defer w.mutex.Unlock()
 		deadline := gridtimer.Earliest(w.advanceLinkTest(now), w.advanceCycle(now))
 		deadline = gridtimer.Earliest(deadline, w.advanceSweep(now))
+		deadline = gridtimer.Earliest(deadline, w.advanceDistanceCheck(now))
 		return gridtimer.Earliest(deadline, w.sendRequests(now))
 	})
 }
@@ -254,7 +255,8 @@ func (w *Watcher) recordEcho(now time.Time, sender *peer, received heartbeat, re
 	sender.isDeaf = sender.isDeaf && !w.hasRecentEcho(sender)
 	requestedNs, arrivedNs := clock.ToSteady(requestedAt).UnixNano(), clock.ToSteady(now).UnixNano()
 	roundTrip := received.measureRoundTrip(requestedNs, arrivedNs)
-	sender.roundTrip, sender.hasSlowRoundTrip = roundTrip, roundTrip < 0 || roundTrip > MaxRoundTrip
+	sender.recordRoundTrip(roundTrip)
+	sender.hasSlowRoundTrip = roundTrip < 0 || roundTrip > MaxRoundTrip
 	sender.isDelayed, sender.isAwaited = sender.isDelayed && sender.hasSlowRoundTrip, roundTrip >= 0 && roundTrip <= maxAwaitedRoundTrip
 	w.recordOffset(now, sender, time.Duration(received.sentAt-arrivedNs)+roundTrip/2, roundTrip)
 }
@@ -293,11 +295,11 @@ func (w *Watcher) advanceCycle(now time.Time) time.Time {
 	case stageHeartbeat:
 		w.previousCycleStart, w.cycleStart = w.cycleStart, now.Add(-interval/20)
 		w.measureLocalCauses()
+		w.updateOwnDistance()
 		w.broadcastHeartbeats(now)
 		delay := max(interval*requestPercent/100, minStageDuration, time.Duration(len(w.peers))*heartbeatSpacing)
 		w.stage, w.stageAt = stageRequest, now.Add(delay)
 	case stageRequest:
-		w.planDistanceCheck()
 		requestedAt := w.queueRequests(now)
 		w.requests.nextCycleAt = now.Add(time.Duration(w.requests.pending.Count()) * requestSpacing)
 		w.stage, w.stageAt = stageEvaluate, requestedAt.Add(max(interval*evaluationPercent/100, minStageDuration))
@@ -305,7 +307,7 @@ func (w *Watcher) advanceCycle(now time.Time) time.Time {
 		w.requests.isRepeated = false
 		w.evaluateExchanges(now)
 		w.evaluateProgress(now)
-		w.evaluateDistances()
+		w.evaluateDistances(now)
 		w.updateConditions(now)
 		w.updateOffset(now)
 		w.config.OnChange() // The own condition is not among those of the peers.
