@@ -67,6 +67,7 @@ func TestNewMemberDoesNotHelpToExcludeADelayedEntry(t *testing.T) {
 				n.WaitForStatus(faultyIndex, "its votes", func(status node.Status) bool { return status.Ready })
 				number := n.OpenProposal(0, chain.Proposal{Add: []chain.Member{n.startCandidate(5)}})
 				n.ApproveProposal(number, 0, 3, 4, 5)
+				faultSlot := n.Genesis.GetSlot(time.Now()) // An earlier certificate can name the entry for its restart.
 				faultyLink.Store(new(linkFault(func(_ bool, datagram udp.Datagram) (time.Duration, bool) {
 					return 0, datagram.Address == n.getAddress(entryIndex)
 				})))
@@ -87,7 +88,7 @@ func TestNewMemberDoesNotHelpToExcludeADelayedEntry(t *testing.T) {
 				if condition := status.Members[entryIndex].Condition; condition != "" {
 					t.Errorf("validator 0 finds the condition %q for the entry, expected none", condition)
 				}
-				if slices.Contains(status.Mix.CertifiedSuspects, entryIndex) {
+				if status.Mix.CertifiedSlot >= faultSlot && slices.Contains(status.Mix.CertifiedSuspects, entryIndex) {
 					t.Errorf("the certificate of slot %d excludes the entry", status.Mix.CertifiedSlot)
 				}
 			})
