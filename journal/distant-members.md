@@ -36,11 +36,17 @@ Standby is not a condition of the verdict. A satellite link is no fault that its
 | 0.12 s, the control | 12.6 s | |
 | 0.3 s | 13.4 s | in use, as before |
 | 0.33 s | | 12.7 s |
-| 0.45 s | 17.6 s | |
+| 0.45 s | 17.6 s | 12.7 s |
 | 0.6 s | 29.4 s | 12.8 s |
 | 0.8 s | | 12.8 s |
+| 1.0 s | | 12.8 s |
+| 1.2 s | | 12.7 s |
+| spread from 0.35 to 1.2 s | | 12.8 s |
+| 0.6 s, drawn from all layers, beside 15% slow uplinks | | 13.3 s |
+| 0.6 s for five of the eight exits and one middle | | 14.1 s |
+| 0.6 s for ten of the 24 | | 14.3 s |
 
-So 0.18 s beyond the median costs 0.8 s and no slot, and 0.33 s costs slots. The margin is 0.2 s.
+So 0.18 s beyond the median costs 0.8 s and no slot, and 0.33 s costs slots. The margin is 0.2 s. The two slots before the standby still have a p99 of up to 23 s for a quarter at 0.6 s.
 
 ## A second measurement
 
@@ -48,6 +54,22 @@ One stall during the heartbeats spoils all of a validator's samples, and its pho
 is in the next echo too. The minimum of two slots would cost a slot. So a member that is about to announce a long distance asks all peers for a heartbeat again, within the same cycle.
 
 I first asked 0.4 s after the heartbeats. `TestSlowLinksAreNotExcluded` showed that a large block in a slow downlink's queue delays both samples. The second one is now taken at 8.7 s, when blocks and replies have passed, and the shorter one counts.
+
+## Slow CPUs, and distances that keep changing
+
+Six of the 24 processes were stopped for 0.3 s in every 0.43 s, which no other test of the verdict notices. The p99 was 21.7 s before, from late hand-offs. Their round trips are now around the margin, and they left and returned in most slots:
+17.5 s, and 2,505 changes of entry for 2,000 phones. A member that relapses therefore keeps announcing its distance, for a time that doubles. With that and the later second sample, the p99 was 13.8 s (one run each).
+The member holds its own claim, so validators that restart do not disagree with the others.
+
+A slow CPU that does not delay heartbeats stays in use. `BenchmarkPeakBlock` with 100,000 payments and 60 validators, half of which compute 2.5 times as long, gave these times from the hand-off (one run each, before the second wave got its shards with the first):
+
+| | slowest exit has executed | commit |
+|---|---|---|
+| all fast | 1.49 s | 2.79 s |
+| half slow | 1.78 s | 3.55 s |
+| the proposer among them | 2.24 s | 3.52 s |
+
+I had expected the exits to set the latency there. They answer before they check signatures, and stay over a second ahead of the commit, so I did not change them.
 
 ## Pairs, and the distant validator's own transactions
 

@@ -20,6 +20,9 @@ const (
 	standbyMargin, returnMargin = 200 * time.Millisecond, 150 * time.Millisecond
 	// The second measurement is checkPercent of a slot after the evaluation, when blocks and replies have passed.
 	checkPercent = 17
+	// Each change moves an entry's phones. So a validator that is remote again within minStandbySlots keeps announcing that
+	// for as long, and for twice as long after each further relapse.
+	minStandbySlots, maxStandbySlots = 12, 360
 )
 
 // distanceState is what a validator knows of one member's distance.
@@ -44,6 +47,21 @@ type distances struct {
 	// checkAt is when this cycle measures every round trip again, or zero. isChecked is set from then on.
 	checkAt   time.Time
 	isChecked bool
+	// remoteAt is the last evaluation that found this validator remote. own does not fall before heldUntil.
+	remoteAt, heldUntil time.Time
+	holdDuration        time.Duration
+}
+
+// recordRemote follows each evaluation that finds this validator remote.
+func (d *distances) recordRemote(now time.Time, wasRemote bool, interval time.Duration) {
+	if !wasRemote {
+		isRelapse := now.Sub(d.remoteAt) < minStandbySlots*interval
+		if d.holdDuration = min(max(2*d.holdDuration, minStandbySlots*interval), maxStandbySlots*interval); !isRelapse {
+			d.holdDuration = 0
+		}
+		d.heldUntil = now.Add(d.holdDuration)
+	}
+	d.remoteAt = now
 }
 
 // measureDistance returns the round trip within which a third of the stake answers, or 0. That third
@@ -78,9 +96,11 @@ func (w *Watcher) advanceDistanceCheck(now time.Time) time.Time {
 
 // updateOwnDistance precedes the heartbeats. A long distance counts only after a second measurement, since a stall or a
 // large block in the downlink's queue can delay all heartbeats of a slot.
-func (w *Watcher) updateOwnDistance() {
+func (w *Watcher) updateOwnDistance(now time.Time) {
 	state := &w.distances
-	if distance := w.measureDistance(); distance > 0 && (state.isChecked || distance <= state.median+returnMargin) {
+	distance := w.measureDistance()
+	isConfirmed := distance > 0 && (state.isChecked || distance <= state.median+returnMargin)
+	if isConfirmed && (distance > state.own || !now.Before(state.heldUntil)) {
 		state.own = distance
 	}
 	state.checkAt, state.isChecked = time.Time{}, false
@@ -101,7 +121,11 @@ func (w *Watcher) evaluateDistances(now time.Time) {
 		w.distances.median = median.distance
 		for _, id := range members {
 			state, excess := &w.peers[id], w.peers[id].distance-median.distance
-			state.isRemote = excess > standbyMargin || state.isRemote && excess > returnMargin
+			isRemote := excess > standbyMargin || state.isRemote && excess > returnMargin
+			if isRemote && id == w.self {
+				w.distances.recordRemote(now, state.isRemote, w.getInterval())
+			}
+			state.isRemote = isRemote
 		}
 	}
 	if w.measureDistance() > w.distances.median+returnMargin {

@@ -178,3 +178,22 @@ func TestOneDelayedRoundOfHeartbeatsPutsNobodyOnStandby(t *testing.T) {
 		}
 	})
 }
+
+func TestMemberWhoseDistanceKeepsChangingRarelyReturns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slotCount, phaseSlots = 60, 3
+		nodes, returnCount, wasOnStandby := startNodes(t, make([]time.Duration, 6)...), 0, false
+		for slot := range slotCount {
+			nodes[5].extraDelay.Store(int64(slot / phaseSlots % 2 * int(400*time.Millisecond)))
+			time.Sleep(10 * time.Second)
+			isOnStandby := nodes[0].GetVerdict().Standby.Has(5)
+			if wasOnStandby && !isOnStandby {
+				returnCount++
+			}
+			wasOnStandby = isOnStandby
+		}
+		if returnCount < 2 || returnCount > 3 {
+			t.Errorf("the member returns %d times in %d slots, expected after its first standby and after 12 and 24 slots", returnCount, slotCount)
+		}
+	})
+}

@@ -295,7 +295,7 @@ func (w *Watcher) advanceCycle(now time.Time) time.Time {
 	case stageHeartbeat:
 		w.previousCycleStart, w.cycleStart = w.cycleStart, now.Add(-interval/20)
 		w.measureLocalCauses()
-		w.updateOwnDistance()
+		w.updateOwnDistance(now)
 		w.broadcastHeartbeats(now)
 		delay := max(interval*requestPercent/100, minStageDuration, time.Duration(len(w.peers))*heartbeatSpacing)
 		w.stage, w.stageAt = stageRequest, now.Add(delay)
