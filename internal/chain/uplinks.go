@@ -43,3 +43,6 @@ func (r *Roster) computeSlowWeight(layer int, mixes Bitmap) float64 {
 	fastCount := r.fast[layer-1].Intersect(mixes).Count()
 	return max(minSlowWeight, float64(slowCount-fastCount)/float64(2*slowCount))
 }
+
+// GetSlowSet returns the members with HasSlowUplink.
+func (r *Roster) GetSlowSet() Bitmap { return r.slow[0].Union(r.slow[1]).Union(r.slow[2]) }

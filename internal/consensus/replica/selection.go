@@ -22,9 +22,15 @@ const (
 
 // selectEligible returns the live members, unless they are less than a quorum. A partition can leave such a set, and if
 // it held only faulty validators they could propose every block and never include the reports that restore the others.
+//
+// A minority with slow uplinks is left out, since it would decline. The round change then takes until the hand-off, and
+// an exit that is one retransmission behind misses the plan.
 func selectEligible(directory *chain.Directory) chain.Bitmap {
 	roster := directory.Roster
 	if live := directory.Live.Intersect(roster.Occupied()); roster.IsQuorum(roster.SumStake(live)) {
+		if slow := roster.GetSlowSet(); !roster.IncludesHonest(roster.SumStake(slow)) {
+			return live.Subtract(slow)
+		}
 		return live
 	}
 	return roster.Occupied()
