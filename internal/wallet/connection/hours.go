@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/chain"
 )
 
@@ -18,8 +19,9 @@ const (
 	hoursSpreadSlots = 60
 	// wakeMarginSlots lets the last phone to wake find an entry and download the directory before the opening.
 	wakeMarginSlots = 12
-	// confirmationSlots is the time in which another entry can show that the header of a closure is a replayed one.
-	confirmationSlots = 6
+	// confirmationSlots is the least time in which another entry can show that the header of a closure is a replayed one.
+	// The phone also sends confirmationQueryCount height queries first, since its entry can pause those.
+	confirmationSlots, confirmationQueryCount = 6, 6
 	// sleepCheckInterval bounds the oversleeping after a suspension, in which timers stop. The check sends nothing.
 	sleepCheckInterval = time.Minute
 )
@@ -28,17 +30,28 @@ const (
 type hoursState struct {
 	// confirmationEnd is set while the phone is about to sleep.
 	confirmationEnd time.Time
-	isAsleep        bool
+	// queryCount counts the height queries since then, up to confirmationQueryCount.
+	queryCount int
+	isAsleep   bool
 	// opensAt is the network time at which the closure of the latest sleep ends.
 	opensAt time.Time
 	// wakeAt ends that sleep by the monotonic clock. wallWakeAt can only end it earlier, and the phone then asks the network.
 	wakeAt, wallWakeAt time.Time
 }
 
-// isClosedSlot reports whether the payload packet of slot must be cover.
-func (c *Connection) isClosedSlot(slot uint64) bool {
-	_, isClosed := c.getParameters().ServiceHours.FindClosure(c.genesis.GetSlotStart(slot))
-	return isClosed
+// markIfClosed makes packet cover if its slot is outside the service hours. That slot can move until the preparation.
+func (c *Connection) markIfClosed(packet *payloadPacket) {
+	if _, isClosed := c.getParameters().ServiceHours.FindClosure(c.genesis.GetSlotStart(packet.slot)); isClosed {
+		packet.isClosed, c.workingSince = true, time.Time{} // To the wallet a closure is an outage, whose payments it spreads.
+	}
+}
+
+// countConfirmationQuery follows each height query, and leaves its answer a slot.
+func (c *Connection) countConfirmationQuery(now time.Time) {
+	if state := &c.hours; !state.confirmationEnd.IsZero() && state.queryCount < confirmationQueryCount {
+		state.queryCount++
+		state.confirmationEnd = gridtimer.Latest(state.confirmationEnd, now.Add(c.genesis.Parameters.BlockInterval))
+	}
 }
 
 // getResumeTime returns the network time of the next opening, or the zero time while the service is open or that is unknown.
@@ -89,10 +102,10 @@ func (c *Connection) advanceHours(now time.Time) time.Time {
 	if !state.isAsleep {
 		switch duration, opensAt := c.planSleep(now); {
 		case duration <= 0:
-			state.confirmationEnd = time.Time{}
+			state.confirmationEnd, state.queryCount = time.Time{}, 0
 		case state.confirmationEnd.IsZero():
 			state.confirmationEnd = now.Add(confirmationSlots * c.genesis.Parameters.BlockInterval)
-		case !now.Before(state.confirmationEnd):
+		case !now.Before(state.confirmationEnd) && state.queryCount == confirmationQueryCount:
 			c.closeSessions()
 			*state = hoursState{isAsleep: true, opensAt: opensAt, wakeAt: now.Add(duration), wallWakeAt: now.Round(0).Add(duration)}
 		}

@@ -152,6 +152,49 @@ func TestEntryThatReplaysAClosureCannotPutItsPhoneToSleep(t *testing.T) {
 	})
 }
 
+// The entry announces a Share and falls silent, which is no fault in the skipped slots. The other entries answer only
+// after confirmationSlots, as if the first ones that the phone asks were faulty.
+func TestEntryThatFeignsOverloadCannotShortenTheConfirmationOfAClosure(t *testing.T) {
+	runWithHours(t, 3, func(n *testNetwork) {
+		n.sleepUntil(asleepOffset)
+		n.replayClosure(openingOffset + time.Minute)
+		phone, answersFrom := n.newPhoneOfEntry(0, lossless, 0), time.Now().Add((confirmationSlots+2)*slotLength)
+		n.Update(func() {
+			entry := n.Validators[0]
+			entry.RewriteFrame = func(*phonelink.Session, []byte) []byte {
+				if time.Until(answersFrom) < confirmationSlots*slotLength {
+					return nil
+				}
+				return message.Downlink{Proof: entry.HandshakeProof, Share: chain.Share{Depth: chain.MaxShareDepth, GroupCount: 1}}.Encode()
+			}
+		})
+		phone.start()
+		n.Update(func() {
+			phone.socket.Impair = func(isUplink bool, _ int) (time.Duration, bool) {
+				destinations := phone.socket.Destinations
+				return 0, isUplink && destinations[len(destinations)-1] != destinations[0] && time.Now().Before(answersFrom)
+			}
+		})
+		phone.sendRequest()
+		phone.waitForAnswer(4 * chain.MaxSkippedSlots * slotLength)
+	})
+}
+
+// The slot of an announced packet moves while the phone has no session.
+func TestPacketThatIsPostponedIntoAClosureIsCover(t *testing.T) {
+	runWithHours(t, 1, func(n *testNetwork) {
+		phone := n.connectPhone(0, lossless)
+		n.sleepUntil(closingOffset + slotLength/2)
+		phone.mutex.Lock()
+		phone.schedule.next.isAnnounced = true
+		phone.mutex.Unlock()
+		builtCount := phone.countBuiltRequests()
+		if time.Sleep(2 * slotLength); phone.countBuiltRequests() != builtCount {
+			t.Error("the wallet has built a request for a closed slot")
+		}
+	})
+}
+
 func TestOnlyEntryCannotMakeAPhoneSleepThroughOneClosureTwice(t *testing.T) {
 	runWithHours(t, 1, func(n *testNetwork) {
 		phone := n.connectPhone(0, lossless)

@@ -69,6 +69,7 @@ func (c *Connection) queryEntry(entry chain.ValidatorID, purpose queryPurpose, s
 func (c *Connection) queryHeights(now time.Time, sockets socketSet) {
 	state, roster := &c.entries, c.lightClient.GetView().Roster
 	c.repeatLookups(now)
+	c.countConfirmationQuery(now)
 	isViewCurrent := now.Sub(c.heightAdvancedAt) < viewLifetimeSlots*c.genesis.Parameters.BlockInterval
 	others := slices.DeleteFunc(slices.Clone(state.ranking), func(id chain.ValidatorID) bool {
 		return c.isCurrentEntry(id) || isViewCurrent && !state.view.live.Has(id)

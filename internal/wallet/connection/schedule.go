@@ -129,9 +129,7 @@ func (c *Connection) beginAnnouncement(now time.Time) bool {
 	mayCheck := !packet.hasProbe && c.maySuspectExit()
 	packet.mayCheckGuard = !packet.hasProbe && (!mayCheck || !c.schedule.exits.IsPinned())
 	packet.isAnnounced, packet.isCheck = true, c.schedule.exits.BeginPacket(mayCheck, c.random.Rand)
-	if packet.isClosed = c.isClosedSlot(packet.slot); packet.isClosed {
-		c.workingSince = time.Time{} // To the wallet a closure is an outage, whose payments it spreads.
-	}
+	c.markIfClosed(packet)
 	return !packet.isCheck && !packet.isClosed
 }
 
@@ -147,6 +145,7 @@ func (c *Connection) beginPreparation(now time.Time) *payloadPacket {
 	// A late timer postpones the packet, real or cover, so that the wallet keeps most of its time.
 	packet.sendAt, packet.isPreparing = gridtimer.Latest(packet.sendAt, now.Add(c.config.PrepareTime*3/4)), true
 	c.scheduledTime.Add(int64(packet.gap))
+	c.markIfClosed(packet)
 	if packet.preparedAt = now; packet.isCheck || packet.isClosed {
 		return nil
 	}
