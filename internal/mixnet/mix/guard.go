@@ -104,14 +104,7 @@ func (g *guard) advanceRounds(now time.Time) time.Time {
 	if slot.relay.closedAt.IsZero() || state.roundCount == len(guardRoundPercents) || len(state.pending) == 0 {
 		return time.Time{}
 	}
-	// The rounds wait for the slot's block, so that a seller sees a payment together with its payer.
-	answer, startAt := g.config.Answer, g.getSlotStart(g.currentSlot).Add(g.getParameters().AnswerDeadline)
-	if committed := &g.state.Proof.Header; committed.Slot == g.currentSlot {
-		startAt = now
-	} else if g.executed.Slot == g.currentSlot && g.executed.Height > committed.Height {
-		answer, startAt = g.answerExecuted, now
-	}
-	startAt = gridtimer.Latest(startAt, state.lastRoundAt.Add(offset*guardRoundPercents[state.roundCount]/100))
+	startAt := gridtimer.Latest(slot.relay.closedAt, state.lastRoundAt).Add(offset * guardRoundPercents[state.roundCount] / 100)
 	if now.Before(startAt) {
 		return startAt
 	}
@@ -120,12 +113,12 @@ func (g *guard) advanceRounds(now time.Time) time.Time {
 		return departure
 	}
 	// Pages can take long to read, and the last payments of the slot are still arriving.
-	go g.answerRound(answer, g.state.Self, uint32(g.currentSlot), state.pending, departure)
+	go g.answerRound(g.state.Self, uint32(g.currentSlot), state.pending, departure)
 	state.pending, state.roundCount, state.lastRoundAt = make(map[chain.ValidatorID][]*guardItem), state.roundCount+1, now
 	return time.Time{}
 }
 
-func (g *guard) answerRound(answerRequests AnswerFunc, self chain.ValidatorID, slot uint32, pending map[chain.ValidatorID][]*guardItem, departure time.Time) {
+func (g *guard) answerRound(self chain.ValidatorID, slot uint32, pending map[chain.ValidatorID][]*guardItem, departure time.Time) {
 	defer g.isAnswering.Store(false)
 	var queries []*guardItem
 	var requests [][]byte
@@ -139,7 +132,7 @@ func (g *guard) answerRound(answerRequests AnswerFunc, self chain.ValidatorID, s
 		}
 	}
 	if len(requests) > 0 {
-		for index, answer := range answerRequests(requests) {
+		for index, answer := range g.config.Answer(requests) {
 			queries[index].answer = message.MaskGuardAnswer(&queries[index].key, answer)
 		}
 	}

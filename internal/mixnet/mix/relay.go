@@ -47,8 +47,6 @@ type relayState struct {
 	unansweredCounts chain.ValidatorTable[int]
 	// closedAt is when the last layers were sent, or zero.
 	closedAt time.Time
-	// executedAt is when the exit has had the slot's block, or zero.
-	executedAt time.Time
 }
 
 // computePaddedCount returns a count that a Poisson variable with mean reaches with a probability of at most 0.1%.
@@ -136,13 +134,11 @@ func (x *exit) getRelayDeadline() time.Time {
 	if state.closedAt.IsZero() || state.unanswered.Subtract(x.suspects) == (chain.Bitmap{}) {
 		return time.Time{}
 	}
-	if state.executedAt.IsZero() {
-		if x.executed.Slot != x.currentSlot && x.state.Proof.Header.Slot != x.currentSlot {
-			return time.Time{}
-		}
-		state.executedAt = time.Now()
+	percent := time.Duration(maxRelayPercent)
+	if x.state.Proof.Header.Slot == x.currentSlot {
+		percent = minRelayPercent
 	}
-	return state.executedAt.Add(x.getParameters().HandoffOffset * minRelayPercent / 100)
+	return state.closedAt.Add(x.getParameters().HandoffOffset * percent / 100)
 }
 
 // sendToExit is safe for concurrent use.
