@@ -64,4 +64,21 @@ its page, in the encrypted records, until the user's next large upload.
 - A search scans all names. A trigram index would end that, and slow every import.
 - An approver's pages for a correction, a report's download and the API's `submit` take seconds without showing progress. They change nothing until they end.
 - Each job reads all rows into memory, so the console needs gigabytes.
-- Commands that read a whole payout wait for the validators far longer than they compute: `payout approve --repeats` took 72 s for 14 s of CPU. That side was not profiled.
+- The report's 5 µs a row are half SQLite and a third CSV, and an approver's pages have a flat profile. Neither was changed.
+
+## A payout is downloaded once
+
+`payout approve --repeats` took 72 s for 14 s of CPU. It fetched the earlier payout twice from each validator and once more for the comparison, and a validator sends those 6 MB in 3.5 s.
+The client now names the digest that it has, and the response then holds only the proof. A cache without a call would be faster still, but each validator's answer must be of a current block.
+
+| 1.5 million rows, both builds side by side on a busy machine | before | now |
+|---|---|---|
+| `payout approve --repeats`, s | 39, 53, 56 | 23, 24, 40 |
+| A repeated `payout run`, s | 20 | 13 |
+
+What remains is 11 s of CPU for the file, one download, and up to 10 s for a current block.
+
+## An import of 59,500 request codes
+
+Its progress page had come after 3.8 s beside two other networks. With the cores' priority it came after 1.5, 1.7 and 1.3 s, still on a busy machine, of which all but 0.06 s are the upload's request.
+Storing its 37 MB takes 0.65 to 0.79 s, and 0.35 to 0.51 s without SQLite's checkpoint. A checkpoint in the background was not built: the page would still miss a second, and the upload alone takes 3 s at 100 Mbit/s.

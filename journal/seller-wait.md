@@ -18,16 +18,39 @@ Every record passed its check, which now includes that no seller lists a payment
 | Arrivals end the request, and a backlog is proven in pieces (c76ca7a6 without the relay) | 10.1, 10.2, 10.0 | 61%, 55%, 61% | 92%, 83%, 86% | 70, 76, 15 |
 | Queries take the guard relay (ac720f52) | 20.0, 19.9, 19.9 | 46%, 46%, 47% | 88%, 87%, 87% | 66, 19, 46 |
 
-In the last build an idle seller's median is 10.2 s, and its p99 is 30 to 60 s.
+In the last build an idle seller's median was 10.2 s, and its p99 30 to 60 s. The median alone hid the backlog of busy sellers: it fell from 40 s to 0.4 s in the build in which the unseen payments rose the most. They count as infinite for that reason.
 
-## What stands in the way
+## After the fixes
 
-The target is met for most payments of an idle seller, and not at the p99.
+[Unanswered queries](unanswered-queries.md) and [the seller's backlog](seller-backlog.md#a-second-pass) have the changes. The three builds ran side by side with the seeds 1, 2 and 3, on four cores of a busy machine. Every record passed its check.
 
-- The relay answers from the block before the query's slot. That takes 10 s of the 15, so any packet without a query is a miss.
-- A packet holds a payment or a query. So a seller's own payment delays its arrivals, and its queries cost 1.4 to 2.1% of all payments a slot, which raises the payers' p99 to 16 to 20 s.
-- One answer holds only a few arrivals. A seller with several payments a slot that falls behind can stay behind for minutes, and more payments go unseen than before arrivals.
+| | before (f4987e04) | now | a guard that answers from the slot's own block |
+|---|---|---|---|
+| Idle seller: median, s | 10.1 | 10.1 | 0.1 |
+| Idle seller: p99, s | 20.1, 60.3, 30.3 | **11.2, 10.6, 11.2** | 0.5, 10.1, 0.5 |
+| All sellers: p99, s | 80, unseen, 60 | 80, 40, 40 | 100, 39, 31 |
+| Unseen after 60 s, of about 1,300 | 2, 24, 0 | 0, 0, 0 | 5, 0, 0 |
+| Payers: p99, s | 17.6, 17.2, 16.3 | 12.8, 13.3, 12.8 | 12.9, 15.3, 12.7 |
+| The entries reply, ms after the boundary | 1,502, 1,514, 1,519 | 1,498, 1,533, 1,504 | 1,590, 1,592, 1,553 |
 
-The median alone hid the last point: it fell from 40 s to 0.4 s in the build in which the unseen payments rose the most. They count as infinite for that reason.
+So a seller who is not paying meets the target of 15 s at the p99.
 
-The causes of the last point, and the rules against them, are in [seller-backlog.md](seller-backlog.md).
+## The slot's own block
+
+The last column is the commit "Answer queries from the slot's own block", which the next one reverts. It loses no privacy, and a lost reply would cost a seller 10 s and not 20.
+But every reply then waits for the slowest guard and one more link. That cost each payer 0.05 to 0.09 s here, where the votes hide part of it. At the design point the replies are
+[already later than the commit](where-the-time-goes.md#after-the-changes-the-design-point-at-f898e06c), so it would be at least the 0.14 s that the exits lost here (derived), on a p99 that misses its target.
+It does not bring all sellers to 15 s either. The payer's time is the number that matters, so the guard keeps the block before.
+
+## The floor
+
+A seller waits 10 s, plus 10 s for each packet in a row that brings no answer to its query.
+
+| cause | share of a seller's packets | what would remove it |
+|---|---|---|
+| The layer misses the relay | 0.2% | A second relay, which [would identify phones](unanswered-queries.md#the-late-layers-stay) |
+| An own payment takes the packet | 30% in this scenario | A query beside the payment would show the exit that the payment is not carried, and one answer has no room for two paths |
+| More arrivals than an answer holds | Those of the busiest sellers, with up to nine a slot | A larger answer for every phone |
+
+With own payments in 30% of the packets, 30% of the arrivals wait 20 s or more, and 9% would with the slot's own block. So no p99 of 15 s exists for all sellers of this scenario, unless their own payments wait.
+`TestKnownIssueSellerWaitsOver15SecondsAfterALostReply` stays.

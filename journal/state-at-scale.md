@@ -77,6 +77,25 @@ The large block's stream fell from about 215 to 165 ms, and is 2.4 times its lim
 | A million of a million, 100,000 payments | 864 MB | 358, 519, 367 | 23 to 24 |
 | A million of two million | 1,149 MB | 444, 539, 497 | 25 to 30 |
 
+## The trees without AVX-512
+
+Without AVX-512, a node went through the queue that pads messages of any size, and the kernel had only 45% of the trees' time. A kernel for the SHA extensions now builds a node's block in registers, and computes the four rounds that read only the salt once.
+
+| one core of a busy machine, three alternating runs | before | now | with AVX-512 |
+|---|---|---|---|
+| A node (`BenchmarkTweaked`), ns | 103, 87, 88 | 29, 42, 28 | 36, 35, 29 |
+| 100,000 payments and two million accounts: after the last chunk, ms | 503, 475, 467 | 235, 205, 220 | 213, 176, 176 |
+| The whole execution, ms | 919, 869, 793 | 682, 557, 625 | 627, 540, 600 |
+
+Three quarters of what follows the last chunk are now the hash kernel, for 4.5 million nodes. Less needs fewer hashes:
+
+| option | why not |
+|---|---|
+| A salt that is known before the block, so that the tree is built while the validator is idle | A payer could then search for a collision of 16 B nodes, in 2^64 steps. |
+| That salt and 32 B nodes for the two lowest levels only | About 1.9 million hashes would remain, which saves 60 ms (derived). It takes 32 B of a first part and of each account's memory, and more hashes in all. |
+
+The stream's profile is flat: a quarter is cache misses, and a fifth SHA-256.
+
 ## Resident memory
 
 `million.toml` on 240 machines reached 927 MB after 14 full blocks, when a quarter of the accounts had not paid yet. Their filters, the pending entries and the kept upper trees add about 140 MB, which gives 1,070 MB (derived).
