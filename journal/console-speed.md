@@ -64,7 +64,7 @@ its page, in the encrypted records, until the user's next large upload.
 - A search scans all names. A trigram index would end that, and slow every import.
 - An approver's pages for a correction, a report's download and the API's `submit` take seconds without showing progress. They change nothing until they end.
 - Each job reads all rows into memory, so the console needs gigabytes.
-- The report's 5 µs a row are half SQLite and a third CSV, and an approver's pages have a flat profile. Neither was changed.
+- The report's 5 µs a row are 60% SQLite and 30% CSV, and an approver's pages have a flat profile. Neither was changed.
 
 ## A payout is downloaded once
 

@@ -21,7 +21,7 @@ The silent layers came in groups of a quarter of an exit's slot: one whole messa
 
 ## Measurements
 
-The builds ran side by side on four cores of a machine with a load of 100 to 260, and every record passed its check. The three rules went in together, so their gains are not known singly. Each of the first and the third has a test that fails without it.
+The builds ran side by side on four cores of a machine with a load of 100 to 260, and every record passed its check. The three rules went in together, so their gains are not known singly. `TestLateLayersAreAnsweredBeforeTheCommit` and `TestExitWaitsForAGuardsLastMessage` failed before.
 
 | scenario | silent, before | after | late, before | after |
 |---|---|---|---|---|

@@ -7,6 +7,11 @@
 //   X7, X8    the second state                     X9-X12    its last 16 schedule words
 //   X0, X13   temporaries                          X14       byteSwapMask
 
+// LOAD_INITIAL_STATE sets the first state.
+#define LOAD_INITIAL_STATE \
+	MOVOU ·initialState+0(SB), X0; PSHUFD $0x1b, X0, X0; MOVOU ·initialState+16(SB), X1; PSHUFD $0x1b, X1, X1; \
+	MOVO X1, X2; PUNPCKHQDQ X0, X1; PUNPCKLQDQ X0, X2
+
 // LOAD_BLOCK reads the 16 big-endian words at offset(DX).
 #define LOAD_BLOCK(offset, w0, w1, w2, w3) \
 	MOVOU (offset+0)(DX), w0; PSHUFB X14, w0; MOVOU (offset+16)(DX), w1; PSHUFB X14, w1; \
@@ -56,13 +61,7 @@ TEXT ·hashLanePairs(SB), NOSPLIT, $64-32
 	MOVOU ·byteSwapMask(SB), X14
 
 next_pair:
-	MOVOU      ·initialState+0(SB), X0
-	MOVOU      ·initialState+16(SB), X1
-	PSHUFD     $0x1b, X0, X0
-	PSHUFD     $0x1b, X1, X1
-	MOVO       X1, X2
-	PUNPCKHQDQ X0, X1
-	PUNPCKLQDQ X0, X2
+	LOAD_INITIAL_STATE
 	MOVO       X1, X7
 	MOVO       X2, X8
 	MOVQ       SI, DX
@@ -139,12 +138,7 @@ TEXT ·hashTweakedPairs(SB), NOSPLIT, $96-36
 	MOVOU      X3, 0(SP)
 	MOVOU      ·initialState+0(SB), X0
 	MOVOU      X0, 48(SP)
-	MOVOU      ·initialState+16(SB), X1
-	PSHUFD     $0x1b, X0, X0
-	PSHUFD     $0x1b, X1, X1
-	MOVO       X1, X2
-	PUNPCKHQDQ X0, X1
-	PUNPCKLQDQ X0, X2
+	LOAD_INITIAL_STATE
 	FOUR_ROUNDS(0, X3, X1, X2)
 	MOVOU      X1, 64(SP)
 	MOVOU      X2, 80(SP)
