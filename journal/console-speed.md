@@ -78,6 +78,11 @@ The client now names the digest that it has, and the response then holds only th
 
 What remains is 11 s of CPU for the file, one download, and up to 10 s for a current block.
 
+## An enrolment of 1.5 million
+
+`TestEnrolmentTime` ran once with a signer that returns its input, on four cores of a busy machine. All 1,500,000 lines got a grant after 749 s and 149 s of CPU: 105 s to read the file and look up its keys,
+461 s for 46 blocks of 33,000 keys, and 183 s to prove the new accounts and write the output. Nothing grew faster than the rows. The real signatures add 45 minutes of one core, so they remain the limit.
+
 ## An import of 59,500 request codes
 
 Its progress page had come after 3.8 s beside two other networks. With the cores' priority it came after 1.5, 1.7 and 1.3 s, still on a busy machine, of which all but 0.06 s are the upload's request.
