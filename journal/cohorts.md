@@ -90,5 +90,5 @@ The 145 methods of `Mixer` became 27 that dispatch, and types for the entry (20)
 
 - The frames start at the commit and take 2.8 s, at the uplink's limit. A quarter of each is the beacon.
 - Frames that have not left by 7.4 s share the uplink with the next slot's packets, which take most of it, and then finish at 10 to 13 s. With a commit at 3.7 s, the margin is 0.9 s. An entry that needs a shard repaired exceeds it.
-- A suspicion certificate comes too late for the early cohorts. With 16 cohorts and a quarter of the middles cut off, the simulated p99 was 25.4 s.
+- A suspicion certificate comes too late for the early cohorts. With 16 cohorts and a quarter of the middles cut off, the simulated p99 was 25.4 s. [Sweeps](several-layers.md) have since ended that.
 - A middle starts its timeouts only once it has executed the block. With full blocks most middles get it after the replies, so a missing exit delays that slot by about 2 s (derived).
