@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"unicode/utf8"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/crypto/curve"
@@ -61,7 +62,8 @@ func (m Member) Validate() error {
 	}
 	host, portText, _ := net.SplitHostPort(m.Address)
 	port, err := strconv.ParseUint(portText, 10, 16)
-	if err != nil || port == 0 || host == "" || len(m.Address) > maxAddressSize {
+	// A member chooses its address alone, and JSON would alter invalid UTF-8.
+	if err != nil || port == 0 || host == "" || len(m.Address) > maxAddressSize || !utf8.ValidString(m.Address) {
 		return fmt.Errorf("validator %s: address %q must be host:port", m.Name, m.Address)
 	}
 	if curve.IsLowOrder(m.LinkKey) || curve.IsLowOrder(m.MixKey) {
