@@ -133,6 +133,9 @@ func TestEndToEndOperatorsGovernTheNetwork(t *testing.T) {
 	late, prompt := members[:absentCount], members[absentCount:]
 	s.runCommand("upgrade propose %s %s", prompt[0], nextExecutable)
 	s.runOnEach("upgrade stage %s "+nextExecutable, prompt...)
+	logStep("the upgrade is approved")
+	upgraded.waitForStatus("the next format", isInNextFormat, prompt[0])
+	logStep("a block has the next format")
 	upgraded.waitForStatus("the next format", isInNextFormat, prompt...)
 	s.runOnEach("upgrade stage %s "+nextExecutable, late...)
 	upgraded.waitForStatus("the next format", isInNextFormat, late...)

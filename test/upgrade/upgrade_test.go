@@ -102,11 +102,18 @@ func (p *payments) countByStatus() map[client.Status]int {
 	p.mutex.Lock()
 	idsByWallet := maps.Clone(p.ids)
 	p.mutex.Unlock()
+	var readers sync.WaitGroup
 	for wallet, ids := range idsByWallet {
-		for _, id := range ids {
-			counts[p.readPayment(wallet, id).Status]++
-		}
+		readers.Go(func() {
+			for _, id := range ids {
+				status := p.readPayment(wallet, id).Status
+				p.mutex.Lock()
+				counts[status]++
+				p.mutex.Unlock()
+			}
+		})
 	}
+	readers.Wait()
 	return counts
 }
 

@@ -61,7 +61,7 @@ func DescribeProtocolChange(before, after *chain.Roster) string {
 	slices.Sort(names)
 	for _, name := range slices.Compact(names) {
 		if oldValue, newValue := string(oldValues[name]), string(newValues[name]); oldValue != newValue {
-			fmt.Fprintf(&text, "%s: %s -> %s\n", name, cmp.Or(oldValue, "0"), cmp.Or(newValue, "0"))
+			fmt.Fprintf(&text, "%s: %s -> %s\n", name, cmp.Or(oldValue, "unset"), cmp.Or(newValue, "unset"))
 		}
 	}
 	if after.RolesEpoch != before.RolesEpoch {
