@@ -72,13 +72,14 @@ A member whose address has changed has no links, so a motion could not leave it,
 tell it. It travels in a plain datagram. Letting the mesh accept a handshake from any address was the alternative, but phones need the roster's address anyway.
 
 Every transition is downloaded by every phone, and stays in invitations. Moves are the only ones that less than a quorum can cause. With two at once and one in 30 days, 80 faulty members can cause 160,
-no faster than one in 10 minutes, and then 2.7 a day. They can delay an honest move for that first day; a proposal is the way round. The limit of one, without the second, would lock out an operator who mistypes.
+no faster than one in 10 minutes, and then 2.7 a day. A model-written review put those 160 at about 120,000 characters in every invitation. They can delay an honest move for that first day; a proposal is the way round. The limit of one, without the second, would lock out an operator who mistypes.
 
 ## Absent members
 
 "Not live" was the first definition, and is wrong: an entry with a closed port is not live, and votes. Certificates are not part of the agreed state. But every running member announces a mix key in each epoch,
 so silence is "not live, and no signed action". One proposal for each member would need 80 commands and 80 transitions, and hide the sum of the shares; so the members of one day share one.
 If one returns, the proposal closes. Removing the rest would be another effect: a censor's own members could return at the last moment, and leave only the honest ones to be removed.
+The price is that a faulty member can close the proposal by a week of silence and a return; a proposal of an operator is not affected.
 
 ## A candidate's keys
 
@@ -93,9 +94,22 @@ If one returns, the proposal closes. Removing the rest would be another effect: 
 In the simulator, odd seeds take their changes through proposals, with withdrawals, replayed motions and moves of the wrong member. Its checker counts approvals by vote key. The mutations
 "motion can be replayed" and "withdrawal has no effect" must be detected.
 
+3,000 seeds passed, with 1,094 applied proposals, 2,077 withdrawals and 764 moves.
+
+`go test -tags e2e ./test/upgrade -run Govern -v -members 30 -payers 6` takes 30 processes with 2 s slots through the operators' tasks. It ran on four cores of an overloaded machine, so the times
+are upper bounds, and the load was light: each wallet's command paid at most every 0.7 s. All 850 payments were confirmed, and the balances and the exported chain agreed; so were the 1,107 of a run with eight wallets.
+
+| step | took |
+|---|---|
+| Two proposals, 45 approvals, and a replaced member that votes | 26 s |
+| The rest of the parameter's approvals, whose first half preceded that change | 5 s |
+| A member restarts at another port, moves, and votes | 6 s |
+| Three members die, are proposed after 14 s, and are removed | 23 s |
+| From the upgrade's last approval to a ready validator in the next format, without a tenth of the operators | 21 s |
+
 | removed or changed test | replacement |
 |---|---|
 | `TestRemovalThatWasAcceptedInAHalt...` | `TestRemovalThatWasApprovedBeforeAHalt...`: the same damage. No approval is saved in a halt, so the removal is approved, checked and offered just before it. |
 | `TestRemovalIsRefusedWithoutAReachableQuorumUnlessTheCheckIsSkipped` | `TestRemovalOfALastHolderWaitsUnlessTheCheckIsSkipped`, and `TestRequestsOfAHaltTakeEffectInTheirOrder` for the halt |
 | `TestRepeatedSubmissionSucceedsOnlyIfTheRosterHoldsTheChange`, `TestRosterHoldsAChangeThatRemovesAndAddsOneName` | The chain now records each outcome, so nothing is inferred from the roster. `TestApprovalsSurviveLostDisksAndAnUnrelatedChange` repeats an approval. |
-| Three tests that time a change within a slot | They complete the approvals one block earlier, so the change falls at the same point. |
+| Three tests that time a change within a slot | They complete the approvals one block earlier, so the change falls at the same point. One of them now ignores a certificate from before its fault, which the restart in its set-up can cause. |
