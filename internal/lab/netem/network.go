@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/deadlineheap"
@@ -40,6 +41,9 @@ type PhoneNetwork struct {
 	sockets      map[int32]*emulatedSocket
 	nextToken    int32
 	pollInterval time.Duration // the shortest delay of any link so far
+
+	// queues is nil unless the network is that of Listen.
+	queues atomic.Pointer[priorityQueues]
 
 	// Used only by the downlink goroutine.
 	receiver udp.Receiver
@@ -150,6 +154,9 @@ func (n *PhoneNetwork) advanceDownlinks(now time.Time) time.Time {
 		socket.observe(now, Down, batch)
 		socket.receive(batch)
 	})
+	if queues := n.queues.Load(); queues != nil && queues.readBacklog() {
+		return now
+	}
 	return gridtimer.Earliest(next, now.Add(pollInterval))
 }
 

@@ -31,16 +31,18 @@ type emulatedSocket struct {
 // Listen opens a socket on address behind profile, or a plain socket if profile
 // is nil. It calls receive on one goroutine, possibly before it returns. Data is
 // valid only during the call. The goroutine is that of gridtimer.NewShared, so a
-// slow receive delays the process's departures.
+// slow receive delays the process's departures. The receive queues are those of udp.ListenPrioritized.
 func Listen(address string, profile *Profile, seed uint64, receive func(batch []Datagram)) (Conn, error) {
 	if profile == nil {
-		return udp.Listen(address, receive)
+		return udp.ListenPrioritized(address, receive)
 	}
 	network, err := newNetwork(gridtimer.NewShared)
 	if err != nil {
 		return nil, err
 	}
-	socket, err := network.openSocket(profile, address, seed, nil, receive)
+	queues := &priorityQueues{receive: receive}
+	network.queues.Store(queues)
+	socket, err := network.openSocket(profile, address, seed, nil, queues.deliver)
 	if err != nil {
 		_ = network.Close()
 		return nil, err

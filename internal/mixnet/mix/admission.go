@@ -120,11 +120,12 @@ func (e *entry) updateLoad(slot uint64, states []*phoneState) {
 	if e.config.CountDelayedFrames != nil {
 		delayedTotal = e.config.CountDelayedFrames()
 	}
-	costs, mixCapacity, idleSample := e.getDatagramCosts(), e.computeMixCapacity(), countIdlePhones(slot, states)
+	costs, mixCapacity := e.getDatagramCosts(), e.computeMixCapacity()
+	idleSample, senderCount := countIdlePhones(slot, states)
 	e.mutex.Lock()
 	previous := e.admission.announced
 	// While most frames wait in the socket, a missing one does not show that its phone has left.
-	if 2*int(delayedTotal-e.spread.delayedTotal) > previous.Admitted || !HoldsReplies(e.config.Genesis) {
+	if 2*int(delayedTotal-e.spread.delayedTotal) > senderCount || !HoldsReplies(e.config.Genesis) {
 		idleSample = min(idleSample, e.admission.idleCount)
 	}
 	e.admission.idleCount, e.admission.idleSample = min(idleSample, e.admission.idleSample), idleSample
@@ -143,16 +144,16 @@ func (e *entry) updateLoad(slot uint64, states []*phoneState) {
 // countIdlePhones estimates how many of states have left without closing their sessions. A phone that has sent a packet
 // for slot stands for as many as its Share implies, and one that has had no slot's frame yet for itself. The estimate
 // leaves two standard deviations of that sample as a margin.
-func countIdlePhones(slot uint64, states []*phoneState) int {
+func countIdlePhones(slot uint64, states []*phoneState) (idleCount, senderCount int) {
 	var onlineCount, variance float64
 	for _, state := range states {
 		if !state.hasSlotFrame {
 			onlineCount++
 		} else if weight := 1 / state.share.GetFraction(); state.payload.slot >= slot {
-			onlineCount, variance = onlineCount+weight, variance+weight*(weight-1)
+			senderCount, onlineCount, variance = senderCount+1, onlineCount+weight, variance+weight*(weight-1)
 		}
 	}
-	return max(len(states)-int(onlineCount+2*math.Sqrt(variance)), 0)
+	return max(len(states)-int(onlineCount+2*math.Sqrt(variance)), 0), senderCount
 }
 
 // isWaiting reports whether a phone skips slot, or has left while it took turns.

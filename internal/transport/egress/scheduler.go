@@ -27,6 +27,9 @@ const (
 	// A batch is sent when it reaches either limit.
 	maxBatchDatagrams = 64
 	maxBatchBytes     = 96 << 10
+	// A tick ends once the socket needs maxTickDuration for its datagrams, so that a backlog on a slow CPU does not hold
+	// up the source's timers, or its next datagram of a higher class.
+	maxTickDuration = 5 * gridtimer.Tick
 )
 
 // Config holds the options of a Scheduler.
@@ -126,6 +129,8 @@ type Scheduler struct {
 	pacer  pacer
 	batch  []udp.Datagram
 	buffer []byte
+	// tickDuration is the expected time of this tick's datagrams, at datagramDuration each.
+	tickDuration, datagramDuration time.Duration
 	// syncLeadBytes holds how far each lane of sendSync is ahead of the one that last sent.
 	syncLeadBytes [syncLaneCount]int
 }
@@ -215,7 +220,8 @@ func (s *Scheduler) advance(now time.Time) (next time.Time) {
 		source.Advance(now)
 	}
 	s.pacer.startTick(now)
-	for class := ClassMix; class < ClassSync && !s.pacer.isFull(); {
+	s.tickDuration, s.datagramDuration = 0, s.sendCost.GetMean()
+	for class := ClassMix; class < ClassSync && s.hasRoom(); {
 		if s.sendClass(now, source, class) == 0 {
 			class++
 		}
@@ -225,7 +231,7 @@ func (s *Scheduler) advance(now time.Time) (next time.Time) {
 	if s.pacer.isFull() {
 		return s.pacer.scheduleTick()
 	}
-	if s.waitingStreamCount.Load() > 0 {
+	if s.waitingStreamCount.Load() > 0 || !s.hasRoom() {
 		return now
 	}
 	if source != nil {
@@ -233,6 +239,9 @@ func (s *Scheduler) advance(now time.Time) (next time.Time) {
 	}
 	return time.Time{}
 }
+
+// hasRoom reports whether this tick may send another datagram.
+func (s *Scheduler) hasRoom() bool { return !s.pacer.isFull() && s.tickDuration < maxTickDuration }
 
 // sendClass adds the next datagram of class to the batch and returns its wire size, or 0. The source's votes precede the
 // direct datagrams of ClassMix, which are the phone link's: late frames can fill the uplink for seconds, and a validator
@@ -281,6 +290,7 @@ func (s *Scheduler) addToBatch(now time.Time, class Class, outgoing Outgoing) (w
 	}
 	s.mutex.Unlock()
 	s.pacer.addDatagram(wireSize)
+	s.tickDuration += s.datagramDuration
 	s.batch = append(s.batch, outgoing.Datagram)
 	if len(s.batch) >= maxBatchDatagrams || len(s.buffer) >= maxBatchBytes {
 		s.flushBatch()

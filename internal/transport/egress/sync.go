@@ -23,7 +23,7 @@ func (s *Scheduler) sendSync(now time.Time, source Source) {
 		func() int { return s.sendDirect(now, ClassSync) },
 		s.grantStream,
 	}
-	for !s.pacer.isFull() {
+	for s.hasRoom() {
 		next := -1
 		for lane, send := range lanes {
 			if send != nil && (next < 0 || s.syncLeadBytes[lane] < s.syncLeadBytes[next]) {

@@ -21,6 +21,8 @@ const minPolledCount, maxPolledCount = 4, 96
 // blockingSocket is a PolledSocket with a goroutine that reads it.
 type blockingSocket struct {
 	*PolledSocket
+	// queues holds the urgent queue of ListenPrioritized, if any, and then PolledSocket.
+	queues []*PolledSocket
 	// The runtime's poller would wake a thread for each arrival. So it watches only readiness, an epoll instance that
 	// reports the socket once after each call of waitForArrival.
 	readiness    *os.File
@@ -39,10 +41,20 @@ func Listen(address string, receive func(batch []Datagram)) (Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	forceBufferSizes(polled.descriptor)
-	conn := &blockingSocket{PolledSocket: polled, timer: gridtimer.New(), receive: receive}
-	if conn.readiness, err = openReadiness(polled.descriptor); err != nil {
-		return nil, errors.Join(fmt.Errorf("watch UDP socket %s: %w", address, err), polled.Close())
+	return startReading(polled, nil, receive)
+}
+
+// startReading owns polled and urgent, which may be nil.
+func startReading(polled, urgent *PolledSocket, receive func(batch []Datagram)) (_ Conn, err error) {
+	conn := &blockingSocket{PolledSocket: polled, queues: []*PolledSocket{polled}, timer: gridtimer.New(), receive: receive}
+	if urgent != nil {
+		conn.queues = []*PolledSocket{urgent, polled}
+	}
+	for _, queue := range conn.queues {
+		forceBufferSizes(queue.descriptor)
+	}
+	if conn.readiness, err = openReadiness(conn.queues); err != nil {
+		return nil, errors.Join(fmt.Errorf("watch UDP socket %s: %w", polled.localAddress, err), conn.closeQueues())
 	}
 	conn.rawReadiness, _ = conn.readiness.SyscallConn() // fails only for a nil file
 	conn.timer.Start(conn.readUntilBusy)
@@ -51,13 +63,16 @@ func Listen(address string, receive func(batch []Datagram)) (Conn, error) {
 	return conn, nil
 }
 
-func openReadiness(socketDescriptor int) (*os.File, error) {
+func openReadiness(queues []*PolledSocket) (*os.File, error) {
 	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, err
 	}
 	event := unix.EpollEvent{Events: unix.EPOLLONESHOT}
-	err = errors.Join(unix.SetNonblock(descriptor, true), unix.EpollCtl(descriptor, unix.EPOLL_CTL_ADD, socketDescriptor, &event))
+	err = unix.SetNonblock(descriptor, true)
+	for _, queue := range queues {
+		err = errors.Join(err, unix.EpollCtl(descriptor, unix.EPOLL_CTL_ADD, queue.descriptor, &event))
+	}
 	if err != nil {
 		return nil, errors.Join(err, unix.Close(descriptor))
 	}
@@ -68,11 +83,15 @@ func openReadiness(socketDescriptor int) (*os.File, error) {
 func (s *blockingSocket) readUntilBusy(now time.Time) time.Time {
 	for tickEnd, count := gridtimer.RoundUp(now), 0; ; {
 		for hasMore := true; hasMore; {
-			var batch []Datagram
-			if batch, hasMore = s.Receive(&s.receiver); len(batch) > 0 {
-				s.receive(batch)
+			// The queues take turns of one batch, so neither can starve the other.
+			hasMore = false
+			for _, queue := range s.queues {
+				batch, isFull := queue.Receive(&s.receiver)
+				if len(batch) > 0 {
+					s.receive(batch)
+				}
+				count, hasMore = count+len(batch), hasMore || isFull
 			}
-			count += len(batch)
 		}
 		if count >= minPolledCount && count <= maxPolledCount {
 			return now
@@ -93,9 +112,11 @@ func (s *blockingSocket) waitForArrival() bool {
 	return s.rawReadiness.Read(func(descriptor uintptr) bool {
 		if !isArmed {
 			event.Events, isArmed = unix.EPOLLIN|unix.EPOLLONESHOT, true
-			s.useDescriptor(func(socket int) {
-				_, _, _ = unix.RawSyscall6(unix.SYS_EPOLL_CTL, descriptor, unix.EPOLL_CTL_MOD, uintptr(socket), uintptr(unsafe.Pointer(&event)), 0, 0)
-			})
+			for _, queue := range s.queues {
+				queue.useDescriptor(func(socket int) {
+					_, _, _ = unix.RawSyscall6(unix.SYS_EPOLL_CTL, descriptor, unix.EPOLL_CTL_MOD, uintptr(socket), uintptr(unsafe.Pointer(&event)), 0, 0)
+				})
+			}
 		}
 		count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, descriptor, uintptr(unsafe.Pointer(&event)), 1, 0, 0, 0)
 		return errno == unix.EINTR || errno == 0 && count > 0
@@ -103,7 +124,7 @@ func (s *blockingSocket) waitForArrival() bool {
 }
 
 // useDescriptor calls use with the socket's descriptor, or with -1 after Close.
-func (s *blockingSocket) useDescriptor(use func(descriptor int)) {
+func (s *PolledSocket) useDescriptor(use func(descriptor int)) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	use(s.descriptor)
@@ -112,7 +133,14 @@ func (s *blockingSocket) useDescriptor(use func(descriptor int)) {
 func (s *blockingSocket) Close() error {
 	s.timer.Stop()
 	_ = s.readiness.Close() // It fails only if it is closed, as the socket then reports.
-	return s.PolledSocket.Close()
+	return s.closeQueues()
+}
+
+func (s *blockingSocket) closeQueues() (err error) {
+	for _, queue := range s.queues {
+		err = errors.Join(err, queue.Close())
+	}
+	return err
 }
 
 // forceBufferSizes exceeds the system's limits if the process may. GetBufferSize shows the result.
@@ -122,7 +150,7 @@ func forceBufferSizes(descriptor int) {
 }
 
 // readMemoryInfo returns SO_MEMINFO, or zeros if the socket is closed or the kernel lacks the option.
-func (s *blockingSocket) readMemoryInfo() (info [unix.SK_MEMINFO_VARS]uint32) {
+func (s *PolledSocket) readMemoryInfo() (info [unix.SK_MEMINFO_VARS]uint32) {
 	s.useDescriptor(func(descriptor int) {
 		size := uint32(unsafe.Sizeof(info))
 		_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(descriptor), unix.SOL_SOCKET, unix.SO_MEMINFO,
@@ -140,6 +168,8 @@ func (s *blockingSocket) GetBufferSize() int {
 // GetDrops adds the datagrams that the kernel discarded on arrival. A coalesced run counts once.
 func (s *blockingSocket) GetDrops() map[string]uint64 {
 	drops := s.sender.GetDrops()
-	drops["socket_receive_overflow"] = uint64(s.readMemoryInfo()[unix.SK_MEMINFO_DROPS])
+	for _, queue := range s.queues {
+		drops["socket_receive_overflow"] += uint64(queue.readMemoryInfo()[unix.SK_MEMINFO_DROPS])
+	}
 	return drops
 }

@@ -22,7 +22,11 @@ type PolledSocket struct {
 
 // OpenPolled opens a PolledSocket on address.
 func OpenPolled(address string) (*PolledSocket, error) {
-	socket, err := openNetSocket(address)
+	return openPolled(address, net.ListenConfig{})
+}
+
+func openPolled(address string, config net.ListenConfig) (*PolledSocket, error) {
+	socket, err := openNetSocket(address, config)
 	if err != nil {
 		return nil, err
 	}

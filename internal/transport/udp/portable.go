@@ -25,13 +25,18 @@ type blockingSocket struct {
 // Listen opens a socket on address and calls receive, on one goroutine, with
 // the datagrams that arrive. Data is valid only during the call.
 func Listen(address string, receive func(batch []Datagram)) (Conn, error) {
-	socket, err := openNetSocket(address)
+	socket, err := openNetSocket(address, net.ListenConfig{})
 	if err != nil {
 		return nil, err
 	}
 	conn := &blockingSocket{socket: socket}
 	go conn.receiveUntilClosed(receive)
 	return conn, nil
+}
+
+// ListenPrioritized is Listen, since only Linux has a second receive queue.
+func ListenPrioritized(address string, receive func(batch []Datagram)) (Conn, error) {
+	return Listen(address, receive)
 }
 
 func (s *blockingSocket) receiveUntilClosed(receive func([]Datagram)) {
@@ -77,7 +82,7 @@ type PolledSocket struct {
 
 // OpenPolled opens a PolledSocket on address.
 func OpenPolled(address string) (*PolledSocket, error) {
-	socket, err := openNetSocket(address)
+	socket, err := openNetSocket(address, net.ListenConfig{})
 	if err != nil {
 		return nil, err
 	}

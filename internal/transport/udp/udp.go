@@ -7,6 +7,7 @@
 package udp
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"net/netip"
@@ -44,6 +45,12 @@ func (d Datagram) WireSize() int {
 	return len(d.Data) + ipv4HeaderSize
 }
 
+// urgentTypeLimit separates the first bytes of the datagrams between validators from those of the phone link.
+const urgentTypeLimit = 0x80
+
+// IsUrgent reports whether ListenPrioritized puts data in its second queue.
+func IsUrgent(data []byte) bool { return len(data) > 0 && data[0] < urgentTypeLimit }
+
 // Conn is a UDP socket. Its methods are safe for concurrent use.
 type Conn interface {
 	// Send does not block and does not retain batch or any Data. A datagram
@@ -75,15 +82,16 @@ func resolveAddress(address string) (*net.UDPAddr, error) {
 	return resolved, nil
 }
 
-func openNetSocket(address string) (*net.UDPConn, error) {
+func openNetSocket(address string, config net.ListenConfig) (*net.UDPConn, error) {
 	resolved, err := resolveAddress(address)
 	if err != nil {
 		return nil, err
 	}
-	socket, err := net.ListenUDP("udp", resolved)
+	conn, err := config.ListenPacket(context.Background(), "udp", resolved.String())
 	if err != nil {
 		return nil, fmt.Errorf("open UDP socket: %w", err)
 	}
+	socket, _ := conn.(*net.UDPConn)
 	// Best effort: some systems refuse large buffers, and the defaults work.
 	_ = socket.SetReadBuffer(SocketBufferSize)
 	_ = socket.SetWriteBuffer(SocketBufferSize)

@@ -272,7 +272,7 @@ func (c *Connection) sendOnion(now time.Time, sent outgoingOnion, deadline time.
 		})
 	}
 	frame = uplink.Encode()
-	if c.reachesNoEntry() && c.entries.searchRound > promptRoundCount {
+	if c.reachesNoEntry() && (c.entries.searchRound > promptRoundCount || c.isCongested(now)) {
 		deadline = now // Retransmissions would take the budget of the next packets.
 	}
 	if drawn.IsBatched {

@@ -75,7 +75,8 @@ func (c *Connection) handleRoomResponse(now time.Time, hasRoom bool) {
 
 // isSkipped reports whether slot follows skipCount skipped ones, and is skipped too.
 func (c *Connection) isSkipped(slot uint64, skipCount int) bool {
-	return skipCount < chain.MaxSkippedSlots && !c.entries.current.share.Admits(c.entries.deviceSeed, slot)
+	isAdmitted := c.entries.current.share.Admits(c.entries.deviceSeed, slot) && !c.awaitsOwnEntry(c.eventTime)
+	return skipCount < chain.MaxSkippedSlots && !isAdmitted
 }
 
 // advanceSkip moves packet to the next slot once its own has been skipped.
