@@ -58,6 +58,9 @@ type admissionState struct {
 	// the entry's link does not admit all phones at once.
 	idleSample, idleCount int
 	mixCapacity           int
+	// isSaturated is set if most frames of the last slot waited in the socket. Phones without a session then probably
+	// need much of the CPU time, so the others get half of theirs.
+	isSaturated bool
 	// announced is the Load of the last slot's frames.
 	announced Load
 }
@@ -92,6 +95,9 @@ func (e *entry) computeLoad(sessionCount int) Load {
 		MixCapacity:    state.mixCapacity, Demand: max(sessionCount-state.idleCount, 0),
 	}
 	if cost := phoneDatagramCount * costs.getRoundTripCost(); cost > 0 {
+		if state.isSaturated {
+			cost *= 2
+		}
 		admission.CPUCapacity = max(int(parameters.BlockInterval*cpuPercent/100/cost), 1)
 	}
 	limits := []int{admission.UplinkCapacity, admission.CPUCapacity, admission.MixCapacity}
@@ -125,7 +131,7 @@ func (e *entry) updateLoad(slot uint64, states []*phoneState) {
 	e.mutex.Lock()
 	previous := e.admission.announced
 	// While most frames wait in the socket, a missing one does not show that its phone has left.
-	if 2*int(delayedTotal-e.spread.delayedTotal) > senderCount || !HoldsReplies(e.config.Genesis) {
+	if e.admission.isSaturated = 2*int(delayedTotal-e.spread.delayedTotal) > senderCount; e.admission.isSaturated || !HoldsReplies(e.config.Genesis) {
 		idleSample = min(idleSample, e.admission.idleCount)
 	}
 	e.admission.idleCount, e.admission.idleSample = min(idleSample, e.admission.idleSample), idleSample

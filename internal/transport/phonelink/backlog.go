@@ -66,7 +66,14 @@ func (s *Server) allowRetransmission(now time.Time) bool {
 func (s *Server) canServeRequests() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return !s.isBacklogged(time.Now())
+	now := time.Now()
+	return !s.isBacklogged(now) || s.isOverloaded(now) && s.getSendDelay() <= maxQueueDelay
+}
+
+// isOverloaded reports that new phones are told to take turns. A session then costs less CPU time than a phone that
+// keeps asking for one, so a wait in the socket is no reason to defer it. The caller holds s.mutex.
+func (s *Server) isOverloaded(now time.Time) bool {
+	return now.Sub(s.silenceAllowedAt) < s.config.IdleTimeout/2
 }
 
 // SetBusy sets whether the entry has announced so many phones that a late acknowledgement is likelier than a loss.

@@ -82,7 +82,7 @@ func (c *Connection) GetStatus() Status {
 		status.Problem = "the device token has expired; request a new one from a registrar"
 	case !status.Connected && errors.Is(state.refusal, token.ErrInvalid):
 		status.Problem = "the device token is not valid on this network"
-	case c.awaitsOwnEntry(now):
+	case !status.Connected && now.Sub(state.deferredAt) < congestedSlots*c.genesis.Parameters.BlockInterval:
 		status.IsOverloaded, status.Problem = true, "the entry is overloaded"
 	case c.isNetworkDown():
 		status.IsNetworkDown, status.Problem = true, "the network is down or out of reach"
