@@ -67,6 +67,11 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "Phones cannot reach this entry. Forward its UDP and TCP port."}
+      - alert: MixledgerEntryOverloaded
+        expr: mixledger_phones_waiting > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "This entry's phones take turns. See the status row Capacity."}
       - alert: MixledgerClockOffset
         expr: abs(mixledger_clock_offset_seconds) > 1
         for: 5m

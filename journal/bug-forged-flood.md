@@ -33,5 +33,4 @@ from the only validator that it reaches, and never connects again. A size in the
 
 While higher classes fill the uplink, a validator accepts only one grant's worth of WebSocket connections per 250 ms. A flood of handshakes still takes up to a fifth of a core, which is its stated limit.
 
-**Open.** After 2 s of 8,000 initiations a second, one host counts as 7,900 waiting phones in the lead spread (`TestKnownIssueFloodOfOneHostMakesAnEntryBusy`). Counting hosts would undercount
-phones that share an address; that was not tried.
+After 2 s of 8,000 initiations a second, one host counted as 7,900 waiting phones in the lead spread. The entry now counts only distinct devices with a valid token ([admission.md](admission.md)).

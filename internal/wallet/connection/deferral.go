@@ -16,8 +16,9 @@ const (
 	firstDeferralPercent, maxDeferralSlots = 20, 3
 	maxAwaitedDeferrals                    = 5
 	// For congestedSlots after a deferral or a partial Share, the phone starts about one round of a search and one ping in
-	// a slot. Otherwise a search would cost the entries more datagrams than a session.
-	congestedSlots = 6
+	// a slot. Otherwise a search would cost the entries more datagrams than a session. While deferrals continue, the
+	// time between rounds grows to maxCongestedRoundSlots.
+	congestedSlots, maxCongestedRoundSlots = 6, 4
 )
 
 // deferralRecord is the part of entryRecord that counts deferrals since the entry last forwarded a packet.
@@ -43,6 +44,9 @@ func (c *Connection) handleDeferral(now time.Time, data []byte) bool {
 
 func (c *Connection) recordDeferral(now time.Time, linkKey chain.Key, from endpoint) {
 	state, interval := &c.entries, c.genesis.Parameters.BlockInterval
+	if state.deferredSince.IsZero() || now.Sub(state.deferredAt) >= congestedSlots*interval {
+		state.deferredSince = now
+	}
 	state.deferredAt, state.searchAt = now, gridtimer.Latest(state.searchAt, state.lastRoundAt.Add(interval/2))
 	if state.current != nil {
 		state.current.SetBusy(true)
@@ -56,7 +60,11 @@ func (c *Connection) recordDeferral(now time.Time, linkKey chain.Key, from endpo
 	if linkKey != c.getLinkKey(state.ranking[0]) || !c.awaitsOwnEntry(now) {
 		return
 	}
-	state.searchRound, state.searchAt, state.pingedAt = 0, record.deferredUntil, record.deferredUntil
+	// Only the first retry is that prompt, and none of a search that has lost enough requests to reach its polls.
+	if record.deferralCount == 1 && state.searchRound <= promptRoundCount+1 {
+		state.searchAt = record.deferredUntil
+	}
+	state.searchRound, state.searchAt, state.pingedAt = 0, gridtimer.Latest(state.searchAt, record.deferredUntil), record.deferredUntil
 	if !from.isFallback {
 		state.lastUDPReceiveTime = gridtimer.Latest(state.lastUDPReceiveTime, record.deferredUntil)
 	}
@@ -68,10 +76,15 @@ func (c *Connection) isCongested(now time.Time) bool {
 
 // drawMinRoundInterval returns the least time between two rounds of a search.
 func (c *Connection) drawMinRoundInterval(now time.Time) time.Duration {
-	if c.isCongested(now) {
-		return max(c.drawJitter(c.genesis.Parameters.BlockInterval*3/2), minRoundInterval)
+	if !c.isCongested(now) {
+		return minRoundInterval
 	}
-	return minRoundInterval
+	interval := c.genesis.Parameters.BlockInterval
+	limit := min(interval*3/2+now.Sub(c.entries.deferredSince)/2, maxCongestedRoundSlots*interval)
+	if c.entries.deferredSince.IsZero() {
+		limit = interval * 3 / 2
+	}
+	return max(c.drawJitter(limit), minRoundInterval)
 }
 
 func (c *Connection) isDeferred(now time.Time, linkKey chain.Key) bool {

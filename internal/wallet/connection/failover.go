@@ -81,8 +81,8 @@ type entrySelector struct {
 	// decideAt is when the phone moves to the standby: just before the next payload packet.
 	decideAt time.Time
 	refusal  error
-	// deferredAt is when any validator last deferred a request.
-	deferredAt time.Time
+	// deferredAt is when any validator last deferred a request, and deferredSince when that began for this session.
+	deferredAt, deferredSince time.Time
 
 	contentionState
 	silenceState
@@ -390,7 +390,7 @@ func (c *Connection) adoptSession(now time.Time, adopted *session) {
 	c.scheduleUDPRetry(now, adopted)
 	state.current, state.standby, state.refusal = adopted, nil, nil
 	state.attempts = slices.DeleteFunc(state.attempts, func(pending *attempt) bool { return !pending.provesHeight })
-	state.mode, state.pingedAt = searchNone, now
+	state.mode, state.pingedAt, state.deferredSince = searchNone, now, time.Time{}
 	c.lightClient.DiscardUnverified()
 	if adopted.latestProof != nil && c.handleProof(now, adopted, *adopted.latestProof) != nil {
 		c.usage.Drops++
