@@ -124,6 +124,13 @@ func (s *filteredSocket) Send(batch []udp.Datagram) {
 // GetDrops implements udp.DropCounter.
 func (s *filteredSocket) GetDrops() map[string]uint64 { return s.Conn.(udp.DropCounter).GetDrops() }
 
+// LimitQueue implements udp.QueueLimiter.
+func (s *filteredSocket) LimitQueue(datagramCount int) {
+	if limiter, canLimit := s.Conn.(udp.QueueLimiter); canLimit {
+		limiter.LimitQueue(datagramCount)
+	}
+}
+
 func (s *filteredSocket) removeBlocked(batch []udp.Datagram) []udp.Datagram {
 	blocked := s.blocked.Load()
 	if blocked == nil {

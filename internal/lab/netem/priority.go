@@ -2,6 +2,7 @@ package netem
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/gridtimer"
@@ -18,6 +19,9 @@ const (
 // priorityQueues stands for the two receive queues of udp.ListenPrioritized. It belongs to the downlink's goroutine.
 type priorityQueues struct {
 	receive func([]Datagram)
+	// backlogLimit may be set by any goroutine.
+	backlogLimit atomic.Int64
+	dropCount    atomic.Uint64
 	// backlog holds the datagrams that are not urgent, and that receive has had no time for.
 	backlog       []Datagram
 	urgent, other []Datagram
@@ -40,7 +44,9 @@ func (q *priorityQueues) deliver(batch []Datagram) {
 	if len(q.backlog) == 0 {
 		unread = q.readForOneTick(unread)
 	}
-	for _, datagram := range unread[:min(len(unread), maxBacklogCount-len(q.backlog))] {
+	keptCount := min(len(unread), max(int(q.backlogLimit.Load())-len(q.backlog), 0))
+	q.dropCount.Add(uint64(len(unread) - keptCount))
+	for _, datagram := range unread[:keptCount] {
 		datagram.Data = slices.Clone(datagram.Data)
 		q.backlog = append(q.backlog, datagram)
 	}
@@ -61,4 +67,16 @@ func (q *priorityQueues) readForOneTick(datagrams []Datagram) (unread []Datagram
 		datagrams = datagrams[count:]
 	}
 	return datagrams
+}
+
+// LimitQueue implements udp.QueueLimiter.
+func (s soleSocket) LimitQueue(datagramCount int) {
+	s.network.queues.Load().backlogLimit.Store(int64(min(datagramCount, maxBacklogCount)))
+}
+
+// GetDrops implements udp.DropCounter.
+func (s soleSocket) GetDrops() map[string]uint64 {
+	drops := s.emulatedSocket.GetDrops()
+	drops["socket_receive_overflow"] = s.network.queues.Load().dropCount.Load()
+	return drops
 }

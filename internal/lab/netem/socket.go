@@ -41,6 +41,7 @@ func Listen(address string, profile *Profile, seed uint64, receive func(batch []
 		return nil, err
 	}
 	queues := &priorityQueues{receive: receive}
+	queues.backlogLimit.Store(maxBacklogCount)
 	network.queues.Store(queues)
 	socket, err := network.openSocket(profile, address, seed, nil, queues.deliver)
 	if err != nil {

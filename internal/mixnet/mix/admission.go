@@ -49,8 +49,8 @@ type DatagramCosts struct {
 	Sending, Handling time.Duration
 }
 
-// getRoundTripCost returns the time for one datagram in each direction.
-func (c DatagramCosts) getRoundTripCost() time.Duration { return 2*c.Sending + c.Handling }
+// GetRoundTripCost returns the time for one datagram in each direction.
+func (c DatagramCosts) GetRoundTripCost() time.Duration { return 2*c.Sending + c.Handling }
 
 // admissionState is assigned by the goroutine of Run, with core.mutex held.
 type admissionState struct {
@@ -94,7 +94,7 @@ func (e *entry) computeLoad(sessionCount int) Load {
 		UplinkCapacity: max(int(slotBytes)/(phoneWireSize+replyWaitSize/parameters.GetCohortCount()), 1),
 		MixCapacity:    state.mixCapacity, Demand: max(sessionCount-state.idleCount, 0),
 	}
-	if cost := phoneDatagramCount * costs.getRoundTripCost(); cost > 0 {
+	if cost := phoneDatagramCount * costs.GetRoundTripCost(); cost > 0 {
 		if state.isSaturated {
 			cost *= 2
 		}
@@ -168,7 +168,7 @@ func (e *entry) isWaiting(state *phoneState, slot uint64) bool {
 	if !state.hasSlotFrame { // It has the Share of its handshake.
 		takesTurns = e.admission.announced.Share.IsPartial()
 	}
-	return takesTurns && state.payload.slot < slot
+	return takesTurns && state.payload.slot < slot && !state.hasNewReport // A late packet gets the next slot's frame.
 }
 
 // selectAdmitted returns those of states that get the frames of slot. It tells the others of a much larger Share, which

@@ -30,7 +30,7 @@ type spreadController struct {
 
 // computeSpreadBase returns the least spread for each phone, and how many of phoneCount phones need it.
 func computeSpreadBase(phoneCount int, costs DatagramCosts) (minPerPhone time.Duration, spreadCount int) {
-	minPerPhone = max(2*costs.getRoundTripCost(), minSpreadPerPhone) // With the shards of the phones on 2G, and retransmissions.
+	minPerPhone = max(2*costs.GetRoundTripCost(), minSpreadPerPhone) // With the shards of the phones on 2G, and retransmissions.
 	return minPerPhone, max(phoneCount-int(unspreadTime/minPerPhone), 0)
 }
 

@@ -12,6 +12,8 @@ import (
 const (
 	// maxQueueDelay applies to the socket's receive queue and to the send queue.
 	maxQueueDelay = 100 * time.Millisecond
+	// A backlog in the socket has ended after maxBacklogPause without a delayed datagram.
+	maxBacklogPause = 300 * time.Millisecond
 	// Until slotFrameTail after the last slot frame, an entry retransmits retransmissionBurst frames at once and one per
 	// retransmissionInterval. That is a tenth of what 20 Mbit/s carry, and three times the usual loss. More timeouts mean
 	// late acknowledgements, and their retransmissions would delay other phones' first frames.
@@ -28,6 +30,9 @@ func (s *Server) recordArrival(now time.Time, datagram udp.Datagram) time.Time {
 	}
 	if now.Sub(datagram.ArrivedAt) > maxQueueDelay {
 		s.mutex.Lock()
+		if now.Sub(s.lastReceiveDelayAt) >= maxBacklogPause {
+			s.receiveDelayedSince = now
+		}
 		s.lastReceiveDelayAt = now
 		s.mutex.Unlock()
 	}
@@ -67,13 +72,14 @@ func (s *Server) canServeRequests() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := time.Now()
-	return !s.isBacklogged(now) || s.isOverloaded(now) && s.getSendDelay() <= maxQueueDelay
+	return !s.isBacklogged(now) || s.isSaturated(now) && s.getSendDelay() <= maxQueueDelay
 }
 
-// isOverloaded reports that new phones are told to take turns. A session then costs less CPU time than a phone that
-// keeps asking for one, so a wait in the socket is no reason to defer it. The caller holds s.mutex.
-func (s *Server) isOverloaded(now time.Time) bool {
-	return now.Sub(s.silenceAllowedAt) < s.config.IdleTimeout/2
+// isSaturated reports that datagrams have waited in the socket for maxRequestAge without a pause. A session then costs
+// less CPU time than a phone that keeps asking for one, so the entry serves initiations and defers all other requests.
+// The caller holds s.mutex.
+func (s *Server) isSaturated(now time.Time) bool {
+	return now.Sub(s.lastReceiveDelayAt) < maxBacklogPause && s.lastReceiveDelayAt.Sub(s.receiveDelayedSince) > maxRequestAge
 }
 
 // SetBusy sets whether the entry has announced so many phones that a late acknowledgement is likelier than a loss.

@@ -24,8 +24,8 @@ const (
 	maxBatchSize = 8
 	// After maxRequestAge the phone has repeated its request or given up.
 	maxRequestAge = 1500 * time.Millisecond
-	// A phone still accepts a response after maxOverloadedRequestAge.
-	maxOverloadedRequestAge = 5 * time.Second
+	// A phone still accepts a response after maxSaturatedRequestAge.
+	maxSaturatedRequestAge = 5 * time.Second
 	// A request, valid or not, costs twice the time that it took, within these bounds. Requests therefore leave the
 	// sessions half of a core of any speed, after a burst that costs requestBurstTime.
 	minRequestCost, maxRequestCost = 250 * time.Microsecond, 20 * time.Millisecond
@@ -81,16 +81,18 @@ func (s *Server) queueRequest(from path, data []byte, arrivedAt time.Time) {
 func (s *Server) takeRequests(batchSize int) (batch, stale []request) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	maxAge := maxRequestAge
-	if s.isOverloaded(time.Now()) {
-		maxAge = maxOverloadedRequestAge
-	}
+	isSaturated := s.isSaturated(time.Now())
 	for len(batch) < max(batchSize, 1) {
 		next, found := s.requests.Pop()
 		if !found {
 			break
 		}
-		if batchSize == 0 || time.Since(next.receivedAt) > maxAge {
+		age := time.Since(next.receivedAt)
+		isStale := age > maxRequestAge
+		if isSaturated {
+			isStale = age > maxSaturatedRequestAge || next.data[0] != typeInitiation
+		}
+		if batchSize == 0 || isStale {
 			s.drops["handshake_stale"]++
 			stale = append(stale, next)
 		} else {

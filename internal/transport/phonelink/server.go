@@ -123,8 +123,9 @@ type Server struct {
 	drops               map[string]uint64
 	authorities         [][32]byte
 	authoritiesListedAt time.Time
-	// lastReceiveDelayAt is when a datagram that had waited in the socket for maxQueueDelay was last processed.
-	lastReceiveDelayAt time.Time
+	// lastReceiveDelayAt is when a datagram that had waited in the socket for maxQueueDelay was last processed, and
+	// receiveDelayedSince when the first one of that backlog was.
+	lastReceiveDelayAt, receiveDelayedSince time.Time
 	// lastPeriodicAt is when any session last got a periodic frame to send.
 	lastPeriodicAt        time.Time
 	retransmissionLimiter ratelimit.Limiter

@@ -161,7 +161,7 @@ func (s *PolledSocket) readMemoryInfo() (info [unix.SK_MEMINFO_VARS]uint32) {
 
 // GetBufferSize implements BufferReporter. The kernel reports twice the requested size, for its own bookkeeping.
 func (s *blockingSocket) GetBufferSize() int {
-	info := s.readMemoryInfo()
+	info := s.queues[0].readMemoryInfo()
 	return int(min(info[unix.SK_MEMINFO_RCVBUF], info[unix.SK_MEMINFO_SNDBUF]) / 2)
 }
 

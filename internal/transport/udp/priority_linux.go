@@ -47,3 +47,18 @@ func openUrgentSocket(first *PolledSocket) (*PolledSocket, error) {
 	}
 	return urgent, nil
 }
+
+// LimitQueue implements QueueLimiter. It does nothing if there is one queue.
+func (s *blockingSocket) LimitQueue(datagramCount int) {
+	// The kernel doubles a buffer's size, and charges a phone's datagram about twice this.
+	const bytesPerDatagram = 640
+	if len(s.queues) == 1 {
+		return
+	}
+	size := min(datagramCount, SocketBufferSize/bytesPerDatagram+1) * bytesPerDatagram
+	s.useDescriptor(func(descriptor int) {
+		if unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, size) != nil {
+			_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, size) // The system's limit applies.
+		}
+	})
+}

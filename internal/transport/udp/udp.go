@@ -74,6 +74,12 @@ type BufferReporter interface {
 	GetBufferSize() int
 }
 
+// QueueLimiter is implemented by the Conn of ListenPrioritized on Linux, and by the emulator's.
+type QueueLimiter interface {
+	// LimitQueue makes the kernel discard what is not urgent while about datagramCount such datagrams wait.
+	LimitQueue(datagramCount int)
+}
+
 func resolveAddress(address string) (*net.UDPAddr, error) {
 	resolved, err := net.ResolveUDPAddr("udp", address)
 	if err != nil {
