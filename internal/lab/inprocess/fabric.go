@@ -44,12 +44,14 @@ type arrival struct {
 }
 
 type socket struct {
-	fabric   *fabric
-	address  netip.AddrPort
-	arrivals chan arrival
-	ctx      context.Context
-	cancel   context.CancelFunc
-	cpu      cpu
+	fabric  *fabric
+	address netip.AddrPort
+	// urgent and other are the queues of udp.ListenPrioritized.
+	urgent, other chan arrival
+	receiveMutex  sync.Mutex
+	ctx           context.Context
+	cancel        context.CancelFunc
+	cpu           cpu
 }
 
 func (f *fabric) listenUDP(address string, receive func([]udp.Datagram)) (udp.Conn, error) {
@@ -58,25 +60,29 @@ func (f *fabric) listenUDP(address string, receive func([]udp.Datagram)) (udp.Co
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &socket{fabric: f, address: parsed, arrivals: make(chan arrival, socketQueueSize), ctx: ctx, cancel: cancel}
+	s := &socket{fabric: f, address: parsed, ctx: ctx, cancel: cancel}
+	s.urgent, s.other = make(chan arrival, socketQueueSize), make(chan arrival, socketQueueSize)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.sockets[parsed] = s
-	go s.deliverArrivals(ctx, receive)
+	go s.deliverArrivals(ctx, s.urgent, receive)
+	go s.deliverArrivals(ctx, s.other, receive)
 	return s, nil
 }
 
-func (s *socket) deliverArrivals(ctx context.Context, receive func([]udp.Datagram)) {
+func (s *socket) deliverArrivals(ctx context.Context, queue chan arrival, receive func([]udp.Datagram)) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case next := <-s.arrivals:
+		case next := <-queue:
 			batch := []udp.Datagram{next.Datagram}
 			process.SleepUntil(ctx, next.at)
 			if process.SleepUntil(ctx, s.cpu.addBatch(s.fabric.getCost(), batch)) {
 				batch[0].ArrivedAt = next.at
+				s.receiveMutex.Lock()
 				receive(batch)
+				s.receiveMutex.Unlock()
 			}
 		}
 	}
@@ -94,8 +100,12 @@ func (f *fabric) deliver(from netip.AddrPort, batch []udp.Datagram) {
 		f.traffic.DatagramCount++
 		f.traffic.ByteCount += len(datagram.Data)
 		if recipient := f.sockets[datagram.Address]; recipient != nil && f.isOpen(from, datagram.Address) {
+			queue := recipient.other
+			if udp.IsUrgent(datagram.Data) {
+				queue = recipient.urgent
+			}
 			select {
-			case recipient.arrivals <- arrival{time.Now().Add(linkDelay), udp.Datagram{Address: from, Data: slices.Clone(datagram.Data)}}:
+			case queue <- arrival{time.Now().Add(linkDelay), udp.Datagram{Address: from, Data: slices.Clone(datagram.Data)}}:
 			default:
 				f.traffic.OverflowCount++
 			}

@@ -30,7 +30,7 @@ func TestKnownIssueMinorityAndOneFailedPathExcludeAnHonestEntry(t *testing.T) {
 	})
 }
 
-// Each datagram costs so much CPU time that its 60 phones overload an entry, as thousands do on a real host.
+// Every validator suddenly handles only 10 kB a second. Their own traffic exceeds that, so it also fails without phones.
 func TestKnownIssueOverloadMakesValidatorsSuspectsOrCostsBlocks(t *testing.T) {
 	t.Parallel()
 	Run(t, 6, func(t *testing.T, n *Network) {

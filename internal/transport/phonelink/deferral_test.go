@@ -73,3 +73,23 @@ func TestAllowSilenceKeepsOnlySessionsWithoutRegularFrames(t *testing.T) {
 		})
 	}
 }
+
+func TestSaturatedEntryServesHandshakesAndDefersStatusRequests(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		deliverDelayed := func(data []byte, delay time.Duration) {
+			f.server.HandleDatagram(udp.Datagram{Address: phoneAddress, Data: data, ArrivedAt: time.Now().Add(-delay)})
+		}
+		for startedAt := time.Now(); time.Since(startedAt) <= maxRequestAge+maxQueueDelay; time.Sleep(maxQueueDelay / 2) {
+			deliverDelayed([]byte{typeFrame}, time.Second)
+		}
+		handshake, initiation := f.startHandshake()
+		request := NewStatusRequest(false)
+		deliverDelayed(initiation, 2*maxRequestAge)
+		datagrams := f.takeDown()
+		deliverDelayed(request, time.Second)
+		datagrams = append(datagrams, f.takeDown()...)
+		if len(datagrams) != 2 || !handshake.MatchesResponse(datagrams[0]) || !request.MatchesDeferral(datagrams[1]) {
+			f.t.Errorf("the entry sent %x, expected a response and a deferral", datagrams)
+		}
+	})
+}

@@ -54,3 +54,23 @@ func TestUrgentDatagramOvertakesABacklog(t *testing.T) {
 		}
 	}
 }
+
+func TestLimitQueueLeavesTheUrgentQueueWhole(t *testing.T) {
+	conn, err := ListenPrioritized("127.0.0.1:0", func([]Datagram) {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = conn.Close() }()
+	socket := conn.(*blockingSocket)
+	if len(socket.queues) == 1 {
+		t.Skip("the kernel lacks SO_ATTACH_REUSEPORT_CBPF")
+	}
+	getSize := func() uint32 { return socket.readMemoryInfo()[unix.SK_MEMINFO_RCVBUF] }
+	fullSize, reportedSize := getSize(), socket.GetBufferSize()
+	if socket.LimitQueue(16); getSize() >= fullSize || socket.GetBufferSize() != reportedSize {
+		t.Errorf("the sizes are %d and %d, expected less than %d, and %d", getSize(), socket.GetBufferSize(), fullSize, reportedSize)
+	}
+	if socket.LimitQueue(1 << 30); getSize() < fullSize {
+		t.Errorf("the size is %d without a limit, expected %d", getSize(), fullSize)
+	}
+}
