@@ -29,6 +29,8 @@ type turnState struct {
 	skipCount int
 	// limitedAt is the last time at which the phone had a partial Share.
 	limitedAt time.Time
+	// overloadedKey is the link key of the entry that has caused the last query for room.
+	overloadedKey chain.Key
 }
 
 // overloadRecord is the part of entryRecord that counts overloaded periods.
@@ -60,15 +62,17 @@ func (c *Connection) recordShare(now time.Time, source *session, share chain.Sha
 		return c.isCurrentEntry(id) || c.isAvoided(id) || !c.entries.view.live.Has(id)
 	})
 	if bits.OnesCount32(record.history) >= minOverloadedPeriods && len(backups) > 0 {
+		c.schedule.overloadedKey = source.linkKey
 		for range promptRoundCount { // A lost datagram should not divide the group.
 			c.queryEntry(backups[period%uint64(min(len(backups), backupsPerRound))], queryRoom, source.endpoint.getSocket())
 		}
 	}
 }
 
-// handleRoomResponse leaves the current entry if it is still overloaded and another has room.
+// handleRoomResponse leaves the entry that has caused the query, if another has room. Its present Share does not count,
+// since it could withdraw that for a round trip.
 func (c *Connection) handleRoomResponse(now time.Time, hasRoom bool) {
-	if current := c.entries.current; hasRoom && current != nil && current.share.IsPartial() {
+	if current := c.entries.current; hasRoom && current != nil && current.linkKey == c.schedule.overloadedKey {
 		c.avoidCurrentEntry(now)
 	}
 }

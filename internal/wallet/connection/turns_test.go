@@ -138,3 +138,30 @@ func TestPhoneWaitsForAnEntryThatDefersItForALimitedTime(t *testing.T) {
 		})
 	}
 }
+
+// The entry withdraws its Share while the phone's request for room is in flight, and then announces it again.
+func TestPhoneLeavesAnEntryThatWithdrawsItsShareDuringEachRoomQuery(t *testing.T) {
+	runNetwork(t, 2, useQuietParameters, func(n *testNetwork) {
+		phone := n.newPhoneOfEntry(0, lossless, 0).start()
+		partial := message.Downlink{Share: chain.Share{Depth: chain.MaxShareDepth, GroupCount: 1}}
+		n.Update(func() {
+			n.Validators[0].RewriteFrame = func(session *phonelink.Session, frame []byte) []byte {
+				go func() {
+					for _, downlink := range []message.Downlink{partial, {}} {
+						time.Sleep(time.Millisecond)
+						_ = session.SendPeriodic(downlink.Encode(), slotLength, 0)
+					}
+					time.Sleep(slotLength / 10)
+					_ = session.SendPeriodic(partial.Encode(), slotLength, 0)
+				}()
+				return frame
+			}
+		})
+		time.Sleep((minOverloadedPeriods + 3) * overloadPeriodSlots * slotLength)
+		if status := phone.GetStatus(); status.Entry != 1 {
+			n.t.Errorf("the status is %+v, expected entry 1", status)
+		}
+		n.Update(func() { n.Validators[0].RewriteFrame = nil })
+		time.Sleep(slotLength)
+	})
+}

@@ -1,0 +1,60 @@
+# Admitting the phones that an entry can serve
+
+## Problem
+
+With twice the phones that its core serves, an entry confirmed almost nothing, was excluded, and stalled blocks for 38 s. Nothing limited its phones but a quota that dropped random packets.
+Phones spread their sending only above 1,500 an entry. The target is 90% of the capacity, no block interval over 12 s, and normal latency three slots after the overload.
+
+## Who waits
+
+| option | result |
+|---|---|
+| Refuse new sessions | Not built. It splits phones by their time of arrival, and a refused phone polls, which costs more datagrams than a session. |
+| Turns of minutes, with a handshake for each | Not built. A handshake costs one to four slots of a phone, and the end of an overload is noticed a turn late. |
+| The entry names each phone's next slot | Not built. It could give one phone a pattern of its own, and a late frame would leave the phone without a slot. |
+| A window that advances by its own width | Not built. Its gaps are the shortest, but each change of the width moves every phone's slots. |
+| **One share for all, and a window that advances by the golden ratio** | Gaps of at most 3 slots at a half and 8 at a fifth. Windows are nested, and it costs no datagram. |
+
+Groups are nodes of the cohort tree, so turns and cohorts intersect to nothing smaller. Whole cohorts alone would not do: the design point has one. Serving a part of the phones in a slot
+must shrink the set that a payer hides in. The rule only bounds by how much, and the privacy audit does not model it.
+
+## The loops
+
+The share alone handled a full uplink. A slow CPU needed four more steps. Each row adds to those above, with 1 ms of CPU time for a datagram and all phones starting at once, on a busy machine. One run a row.
+
+| step | twice the capacity | five times |
+|---|---|---|
+| The share, deferrals, and a search of one round a slot after either | No block after the first, and no reply | |
+| A receive queue for the validators, and egress ticks of at most 20 ms | Every block on time. Goodput returned after 70 s. | |
+| Half the share while saturated | | Every block on time. No reply in 90 s. |
+| Rounds that slow down to 40 s | | 78 replies in 110 s |
+| A second of work in the phones' queue; handshakes before status requests; frames after late packets | | Half of the capacity after 70 s, and all after 110 s |
+
+A count by size showed what the first collapse consisted of: up to 10 status requests and 6 pings for each phone and slot, where a served phone sends 2 datagrams. A phone takes silence for a failure, so
+an overloaded entry has to say something, and the deferral is the cheapest thing to say.
+
+In the fourth row the offered datagrams already fitted. But the buffer held 15 s of them, so every packet was late, and a phone got no frame for a late packet and so never learnt the share.
+
+**The emulator follows the product.** It now has the same two queues. `datagram_cpu_ms` is charged when a datagram is read, so one that overflows is free, as on a slow CPU. Behind a tunnel on the validator's core it would not be,
+and only the phones' backoff would help. That was not measured. Scenarios with emulated links do not use the kernel's two queues, which have unit tests and the tests with real processes.
+
+## Wrong guesses
+
+- I expected the process's CPU time to be the measure. It includes blocks and catch-up, which fewer phones do not reduce, so the share could fall to nothing. The time of the socket's calls has no such term.
+- The demand first came from one slot's packets, each weighted by its phone's share. After an overload the phones that had waited longest were counted again in every slot, up to 1.6 times the truth. Telling them of the new share at once ended that.
+- The longer idle timeout first applied to all sessions. Crashed phones then got frames and retransmissions for 14 slots.
+- A phone first left an overloaded entry only if the share was still partial when the backup answered. An entry could withdraw it for that round trip.
+- `TestKnownIssueOverloadMakesValidatorsSuspectsOrCostsBlocks` said that 60 phones overload an entry. Without any phone its network halts just the same, since the validators' own datagrams exceed its 10 kB a second.
+  It stays a known issue under that description. `TestPhonesThatSaturateTheEntriesCauseNoSuspectAndCostNoBlock` has a cost that they bear.
+
+## Measured
+
+MEASURED
+
+## What stands in the way
+
+- A cold start far above the capacity takes one to two minutes, since every phone needs a handshake before it can take turns.
+- With 5 ms a datagram from one instant on, six simulated validators with 120 connected phones had not recovered after ten slots. The measured cost needs two slots to follow such a step, and the validators' own datagrams then fill their cores.
+- Phones that move because their entry has failed all go to one backup if there is one cohort. Near the capacity that backup is overloaded until they return.
+- With too few cohorts for the uplink, the hand-off follows the last packets only over several slots. At 5 Mbit/s and eight cohorts, 1.6% of the packets missed it.
+- Middles and exits report only their uplinks. A run in which they are the limit was not made; a unit test covers the reports.
