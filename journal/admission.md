@@ -49,7 +49,7 @@ and only the phones' backoff would help. That was not measured. Scenarios with e
 
 ## Measured
 
-MEASURED
+See below.
 
 ## What stands in the way
 

@@ -14,7 +14,7 @@ import (
 const (
 	// The first wait is up to firstDeferralPercent of a slot, and no wait is over maxDeferralSlots.
 	firstDeferralPercent, maxDeferralSlots = 20, 3
-	maxAwaitedDeferrals                    = 5
+	maxAwaitedDeferrals                    = 3
 	// For congestedSlots after a deferral or a partial Share, the phone starts about one round of a search and one ping in
 	// a slot. Otherwise a search would cost the entries more datagrams than a session. While deferrals continue, the
 	// time between rounds grows to maxCongestedRoundSlots.
@@ -57,7 +57,11 @@ func (c *Connection) recordDeferral(now time.Time, linkKey chain.Key, from endpo
 	record := c.getEntryRecord(linkKey)
 	limit := interval * firstDeferralPercent / 100 << min(record.deferralCount, maxBackoffDoublings)
 	record.deferralCount, record.deferredUntil = record.deferralCount+1, now.Add(c.drawJitter(min(limit, maxDeferralSlots*interval)))
-	if linkKey != c.getLinkKey(state.ranking[0]) || !c.awaitsOwnEntry(now) {
+	if linkKey != c.getLinkKey(state.ranking[0]) {
+		return
+	}
+	if !c.awaitsOwnEntry(now) {
+		state.searchRound = max(state.searchRound, promptRoundCount) // The next round includes backups.
 		return
 	}
 	// Only the first retry is that prompt, and none of a search that has lost enough requests to reach its polls.
