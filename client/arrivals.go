@@ -39,8 +39,9 @@ func (w *wallet) handleArrivals(sent *sentRequest, data []byte) error {
 		return err
 	}
 	return w.awaitHeader(sent.packet, arrivals.Height, func(header certifiedHeader) error {
-		if !arrivals.Verify(header.proof.Header.AccountRoot, w.book.Number) {
+		if !arrivals.Verify(header.proof.Header.AccountRoot, w.book.Number, w.viewKey) {
 			w.distrustIncomingEnd(start)
+			w.requestViewKey(sent.packet)
 			return errWrongRoot
 		}
 		return w.applyArrivals(sent.packet, header, arrivals)

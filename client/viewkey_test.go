@@ -3,6 +3,9 @@ package client
 import (
 	"errors"
 	"testing"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/ledger"
 )
 
 // outdateViewKey leaves the wallet with a verified view key that is no longer the ledger's, as a rotation does.
@@ -64,5 +67,25 @@ func TestOfflineWalletFetchesARotatedViewKey(t *testing.T) {
 		n.Require(err)
 		acceptReply(n.connectPhone(2, lossless).carry(code, StatusConfirmed, settleTimeout).ReceiptCode, ErrInvalidProof)
 		acceptReply(own, nil)
+	})
+}
+
+// runLargeNetwork pays account 21 in every slot, so its queries get arrivals that the old key does not verify.
+func TestSellerWhoIsPaidInEveryBlockFetchesARotatedViewKey(t *testing.T) {
+	runLargeNetwork(t, func(n *largeNetwork) {
+		seller := n.connectPhone(21, lossless).checkBalance()
+		for range 2 { // The first reading starts without a listed payment.
+			seller.outdateViewKey()
+			seller.readIncoming()
+			time.Sleep(3 * slotLength)
+			n.Update(func() {
+				n.isLost = func(request ledger.Request, answer []byte) bool {
+					return request.Account == 21 && !ledger.IsArrivals(answer)
+				}
+			})
+			seller.readIncoming()
+			seller.expectBalance(openingBalance + seller.ListIncoming()[0].Index + 1)
+			n.Update(func() { n.isLost = nil })
+		}
 	})
 }

@@ -73,9 +73,10 @@ func (s PayeeState) appendTo(buffer []byte) []byte {
 	return binary.AppendUvarint(binary.AppendUvarint(buffer, s.SentCount), s.Balance)
 }
 
-// AppendReceivedItem appends the preimage for an account that has count received entries and state after the block.
-func AppendReceivedItem(buffer []byte, account uint32, count uint64, state PayeeState) []byte {
-	buffer = binary.BigEndian.AppendUint32(append(buffer, itemReceived), account)
+// AppendReceivedItem appends the preimage for an account that has count received entries and state after the block. viewKey
+// keeps a payer, whose path can have the item's node as a sibling, from testing guesses of state.
+func AppendReceivedItem(buffer []byte, account uint32, viewKey *ViewKey, count uint64, state PayeeState) []byte {
+	buffer = append(binary.BigEndian.AppendUint32(append(buffer, itemReceived), account), viewKey[:]...)
 	return state.appendTo(binary.AppendUvarint(buffer, count))
 }
 
@@ -301,9 +302,10 @@ func DecodeArrivals(data []byte, start Checkpoint, nearHeight uint64) (*Arrivals
 	return arrivals, nil
 }
 
-// Verify reports whether the received chain of account ends with Page, in the state with accountRoot.
-func (a *Arrivals) Verify(accountRoot chain.Hash, account uint32) bool {
+// Verify reports whether the received chain of account ends with Page, in the state with accountRoot. It fails unless
+// viewKey is the account's in that state.
+func (a *Arrivals) Verify(accountRoot chain.Hash, account uint32, viewKey ViewKey) bool {
 	end := a.Page.ComputeEnd()
-	digest := sha256.Sum256(AppendReceivedItem(nil, account, end.Count, a.PayeeState))
+	digest := sha256.Sum256(AppendReceivedItem(nil, account, &viewKey, end.Count, a.PayeeState))
 	return len(a.Page.Received) > 0 && a.Path.Verify(accountRoot, digest, a.Path.HashSecondLeaf(accountRoot, end.Accumulator))
 }

@@ -295,7 +295,7 @@ func (r *reply) planAnswer(source stateReader, logs []*sentLog, size int) {
 	r.planSecondPart(source, r.answer.IsFirstPart)
 
 	isLive := query.Kind == ledger.QueryArrivals && query.End.Height <= statement.Height && statement.Height-query.End.Height < ledger.ArrivalsLifetime
-	if !isLive || room >= minNewestPageRoom || query.End.Count >= statement.Received.Count {
+	if !isLive || !query.HasViewKey || room >= minNewestPageRoom || query.End.Count >= statement.Received.Count {
 		return
 	}
 	r.arrivals = source.listArrivalsPaths(logs, statement.Number)

@@ -110,7 +110,7 @@ func (e *executor) computeItems() []byte {
 		if offset, isSelected := tree.received.findItem(index); isSelected {
 			payee := getAccount(tree.credited, index)
 			tree.payees[offset] = ledger.PayeeState{SentCount: payee.Sent.Count, Balance: payee.Balance}
-			setItem(tree.sent.count+offset, ledger.AppendReceivedItem(buffer[:0], account, payee.Received.Count, tree.payees[offset]), &payee.Received)
+			setItem(tree.sent.count+offset, ledger.AppendReceivedItem(buffer[:0], account, &payee.ViewKey, payee.Received.Count, tree.payees[offset]), &payee.Received)
 		}
 	}
 	queue.Flush()

@@ -29,11 +29,14 @@ func (h *signerHistory) checkAnswer(t *testing.T, request ledger.Request, data [
 	if request.Query != nil {
 		start := h.findReceived(request.Account, request.Query.End.Count)
 		arrivals, err := ledger.DecodeArrivals(data, start, latest)
-		if err != nil || arrivals.Height > latest || !arrivals.Verify(h.roots[arrivals.Height], request.Account) {
+		if err != nil || arrivals.Height > latest || !arrivals.Verify(h.roots[arrivals.Height], request.Account, h.accounts[arrivals.Height][request.Account].ViewKey) {
 			return false
 		}
 		if end, expected := arrivals.Page.ComputeEnd(), h.accounts[arrivals.Height][request.Account].Received; end.Count != expected.Count || end.Accumulator != expected.Accumulator {
 			t.Fatalf("arrivals end at %+v, expected %+v", end, expected)
+		}
+		if payee := h.accounts[arrivals.Height][request.Account]; payee.Frozen || arrivals.Balance != payee.Balance || arrivals.SentCount != payee.Sent.Count {
+			t.Fatalf("arrivals prove %+v, expected the state of %+v", arrivals.PayeeState, payee)
 		}
 		return true
 	}

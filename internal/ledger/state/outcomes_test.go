@@ -102,7 +102,7 @@ func TestDeepestTreeAnswersInOneReply(t *testing.T) {
 	}
 
 	arrivals, err := ledger.DecodeArrivals(f.sealPart(f.signArrivalsQuery(1, ledger.Checkpoint{})), ledger.Checkpoint{}, 4)
-	if err != nil || !arrivals.Verify(root, 1) || arrivals.Verify(root, 2) || arrivals.Page.Received[0].Amount != 7 {
+	if err != nil || !arrivals.Verify(root, 1, f.getViewKey(1)) || arrivals.Verify(root, 2, f.getViewKey(1)) || arrivals.Page.Received[0].Amount != 7 {
 		t.Errorf("arrivals are %+v with error %v, expected the payment of 7", arrivals, err)
 	}
 	if statement := f.fetchAnswer(deriveKey(0), (&ledger.Query{Kind: ledger.QueryFind}).Sign(f.genesis.ID(), deriveKey(0))).Statement; statement.Account != payer {
@@ -167,7 +167,7 @@ func TestEveryBitOfAnItemsAnswerIsVerified(t *testing.T) {
 	}
 	for bit := range 8 * len(data) {
 		// The height selects the root, and IsSuperseded is not proven.
-		if edited, err := ledger.DecodeArrivals(flipBit(data, bit), ledger.Checkpoint{}, 1); err == nil && edited.Height == 1 && !edited.IsSuperseded && edited.Verify(root, 1) {
+		if edited, err := ledger.DecodeArrivals(flipBit(data, bit), ledger.Checkpoint{}, 1); err == nil && edited.Height == 1 && !edited.IsSuperseded && edited.Verify(root, 1, f.getViewKey(1)) {
 			t.Errorf("with bit %d flipped, %+v was accepted", bit, edited)
 		}
 	}
@@ -348,13 +348,13 @@ func TestArrivalsThatExceedAnAnswerAreTheNewestAndItsRepeatHasTheOldest(t *testi
 	query, root := f.signArrivalsQuery(1, ledger.Checkpoint{}), f.state.GetSummary().AccountRoot
 	data := f.sealPart(query)
 	newest, err := ledger.DecodeArrivals(data, ledger.Checkpoint{}, blockCount)
-	if err != nil || !newest.HasStart || !newest.Verify(root, 1) || newest.Page.ComputeEnd().Count != paymentsPerBlock*blockCount {
+	if err != nil || !newest.HasStart || !newest.Verify(root, 1, f.getViewKey(1)) || newest.Page.ComputeEnd().Count != paymentsPerBlock*blockCount {
 		t.Fatalf("arrivals are %+v with error %v, expected the newest with their start", newest, err)
 	}
 	for bit := range 8 * len(data) {
 		// The start's height is a hint.
 		edited, err := ledger.DecodeArrivals(flipBit(data, bit), ledger.Checkpoint{}, blockCount)
-		if err == nil && edited.Verify(root, 1) && !slices.Equal(edited.Page.Received, newest.Page.Received) {
+		if err == nil && edited.Verify(root, 1, f.getViewKey(1)) && !slices.Equal(edited.Page.Received, newest.Page.Received) {
 			t.Errorf("with bit %d flipped, %+v was accepted", bit, edited)
 		}
 	}
