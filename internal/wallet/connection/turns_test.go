@@ -157,10 +157,8 @@ func TestPhoneLeavesAnEntryThatWithdrawsItsShareDuringEachRoomQuery(t *testing.T
 				return frame
 			}
 		})
-		time.Sleep((minOverloadedPeriods + 3) * overloadPeriodSlots * slotLength)
-		if status := phone.GetStatus(); status.Entry != 1 {
-			n.t.Errorf("the status is %+v, expected entry 1", status)
-		}
+		timeout := (minOverloadedPeriods + 3) * overloadPeriodSlots * slotLength
+		n.WaitUntil("the phone uses entry 1", timeout, func() bool { return phone.GetStatus().Entry == 1 })
 		n.Update(func() { n.Validators[0].RewriteFrame = nil })
 		time.Sleep(slotLength)
 	})
