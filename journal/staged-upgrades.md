@@ -25,6 +25,8 @@ whenever one member is absent, and a network of fewer than 20 would wait for all
 
 - **Four-fifths, not two-thirds.** Only approvers run the new release. With a bare quorum the network would come back without any margin and without a third of its entries.
   Faulty members with a fifth of the stake can therefore block a staged upgrade, and the upgrade by a restart remains for that case.
+- **Whether the approvers run is no rule of the chain.** At first the live ones had to be a quorum. Distant members on standby vote and are not live, so a third of them would have prevented every upgrade.
+  Each validator now checks the voters that it sees. A faulty proposer can skip that check, and could as well approve and then not switch.
 - **The validator stores the binary, not the command.** Operators run commands as root, which would leave a file that the service cannot read. The test run inside the validator also meets its real
   sandbox, so a wrong architecture, a `noexec` mount or a refused `config.toml` fails at staging, and not on all members at the switch.
 - **Activation is a rename.** The first plan had a marker file beside the binary, and so two states to keep consistent. The name now holds the format and the hash.

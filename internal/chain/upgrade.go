@@ -1,7 +1,6 @@
 package chain
 
 import (
-	"errors"
 	"fmt"
 	"regexp"
 
@@ -67,14 +66,12 @@ func (u Upgrade) Validate(format Format) error {
 // only the approvers run the next release, and they must tolerate further failures.
 func (r *Roster) ComputeUpgradeStake() uint64 { return 4*r.totalStake/5 + 1 }
 
-// CheckUpgradeSigners returns an error unless blocks and payments can continue with signers alone.
+// CheckUpgradeSigners returns an error unless signers have the stake and the mixes to continue alone. Whether they
+// still vote is for each validator to check before it offers the change, since a voter on standby is not live.
 func (d *Directory) CheckUpgradeSigners(signers Bitmap) error {
 	roster, live := d.Roster, signers.Intersect(d.Live)
 	if stake, required := roster.SumStake(signers), roster.ComputeUpgradeStake(); stake < required {
 		return fmt.Errorf("stake %d of %d has staged the upgrade, which needs %d", stake, roster.totalStake, required)
-	}
-	if !roster.IsQuorum(roster.SumStake(live)) {
-		return errors.New("the live members that have staged the upgrade are no quorum")
 	}
 	for layer := LayerEntry; layer <= LayerExit; layer++ {
 		if live.Intersect(roster.GetLayerSet(layer)) == (Bitmap{}) {

@@ -25,7 +25,9 @@ func TestUpgradeNeedsOverFourFifthsAndEndsWithARestart(t *testing.T) {
 	signers.Set(8)
 	directory := *network.Directory
 	directory.Live = chaintest.NewBitmap(0, 1, 2, 3, 4, 5, 9)
-	requireError(directory.CheckUpgradeSigners(signers), "no quorum")
+	if err := directory.CheckUpgradeSigners(signers); err != nil {
+		t.Fatalf("approvers on standby prevent the upgrade: %v", err)
+	}
 	directory.Live = before.Occupied().Subtract(chaintest.NewBitmap(before.Layer(chain.LayerMiddle)...))
 	requireError(directory.CheckUpgradeSigners(before.Occupied()), "layer 2")
 	for expected, change := range map[string]chain.RosterChange{

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"github.com/bilvana/mixledger/internal/base/hostcheck"
 	"github.com/bilvana/mixledger/internal/chain"
@@ -59,7 +58,7 @@ func guardAdmin(routes *http.ServeMux, token string, hosts []string) http.Handle
 		isRead := request.Method == http.MethodGet || request.Method == http.MethodHead
 		switch {
 		case hasToken(request, token):
-		case strings.HasSuffix(request.URL.Path, "/approve") && hasToken(request, DerivePageToken(token)):
+		case pattern == "POST /proposals/{number}/approve" && hasToken(request, DerivePageToken(token)):
 		case pattern == "GET /healthz" || pattern == "GET /readyz":
 		case !hostcheck.IsAllowed(request, hosts):
 			http.Error(response, fmt.Sprintf("host %q is not in admin_hosts of %s; add it, or use the IP address", request.Host, ConfigFile),

@@ -42,6 +42,8 @@ func TestAdminServerNeedsTheCurrentTokenAndAKnownHost(t *testing.T) {
 			{http.MethodPost, "/restart", "", "", http.StatusUnauthorized},
 			{http.MethodPost, "/restart", "", expiredToken, http.StatusUnauthorized},
 			{http.MethodPost, "/restart", "", node.DerivePageToken(token), http.StatusUnauthorized},
+			{http.MethodPut, "/upgrade/approve", "", node.DerivePageToken(token), http.StatusUnauthorized},
+			{http.MethodPost, "/proposals/0/approve", "", node.DerivePageToken(token), http.StatusBadRequest}, // It has no such proposal.
 			{http.MethodPost, "/restart", "rebound.example.org", "", http.StatusMisdirectedRequest},
 			{http.MethodPost, "/restart", "", token, http.StatusBadRequest}, // The handler refuses height 0.
 		} {

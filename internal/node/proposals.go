@@ -82,7 +82,7 @@ func (n *Node) describeProposal(directory *chain.Directory, open chain.OpenPropo
 	}
 	if err == nil && status.ApprovedStake >= status.RequiredStake {
 		if _, _, err = directory.CheckProposal(open); err == nil {
-			err = n.removals.getProblem(open.Number)
+			err = cmp.Or(n.removals.getProblem(open.Number), n.checkUpgradeVoters(open))
 		}
 	}
 	if err != nil {

@@ -60,8 +60,11 @@ func listApprovedChanges(directory *chain.Directory, needsCheck bool) (approved 
 
 // offerApprovedChange runs on the replica's goroutine after each block. It offers a change that needs no check.
 func (n *Node) offerApprovedChange() {
-	if approved := listApprovedChanges(n.chainState.Load().Directory, false); len(approved) > 0 {
-		n.replica.SubmitActions(n.getSteadyTime(), chain.Actions{Change: approved[0].change})
+	for _, approved := range listApprovedChanges(n.chainState.Load().Directory, false) {
+		if n.checkUpgradeVoters(approved.open) == nil {
+			n.replica.SubmitActions(n.getSteadyTime(), chain.Actions{Change: approved.change})
+			return
+		}
 	}
 }
 

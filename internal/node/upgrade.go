@@ -101,6 +101,25 @@ func (n *Node) checkUpgradeStaged(upgrade *chain.Upgrade) error {
 	return nil
 }
 
+// checkUpgradeVoters returns an error if open is an upgrade whose approvers could not certify its restart block now.
+func (n *Node) checkUpgradeVoters(open chain.OpenProposal) error {
+	if open.Proposal.Upgrade == nil {
+		return nil
+	}
+	state := n.chainState.Load()
+	members, _ := n.listMembers(state.Directory, state.Self, n.replicaStatus.Load())
+	var stake uint64
+	for _, member := range members {
+		if open.Approvers.Has(member.ID) && (member.State == MemberVoting || member.State == MemberDegraded) {
+			stake += member.Stake
+		}
+	}
+	if roster := state.Directory.Roster; !roster.IsQuorum(stake) {
+		return fmt.Errorf("the approvers that vote hold stake %d of %d, which is no quorum", stake, roster.TotalStake())
+	}
+	return nil
+}
+
 // handleStage stages a binary of the scheduled upgrade, or else of an open proposal. The validator itself stores and
 // runs it, so that the test run has its user and its sandbox.
 func (n *Node) handleStage(response http.ResponseWriter, request *http.Request) {
