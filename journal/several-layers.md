@@ -71,9 +71,27 @@ Three 2G phones of ten lost one in one of them, which I did not trace.
 
 Reading that code showed that an entry ignored directory requests while over 1,000 frames were queued, and a phone asks again only after a slot. On a busy entry that is most requests after any roster change. They now wait.
 
+## Every fault at once
+
+`promise-check.toml` ran once with 48 validators, 1,500 phones and 75 payments a second, on four cores of a busy machine, at 53e082e5. It broke no rule; the rule on backlogs was not checked. **It misses the p99 of 26 s outside the halts: 29.7 s.**
+One sick member of each kind is 6% of a layer there, and under 4% at full size.
+
+| payments offered | all | single | list rows | carried |
+|---|---|---|---|---|
+| under sick mixes, with a quarter of the middles and then of the exits lost | 25.5 s | 23.5 s | 25.5 s | 37.5 s |
+| without a fault (1,545 payments) | 30.1 s | 18.2 s | 32.9 s | 37.4 s |
+| under sick entries, restarting phones and further failures | 32.5 s | 32.4 s | 25.3 s | 37.2 s |
+
+Long lists and busy carriers need several packets without any fault. Around the entries' faults, the largest causes of a second slot were `not_connected`, which includes the quarter of the phones that restart, `late_handoff` and `late_block`.
+I did not trace the last two. Alone, each of five kinds of sick entry cost its phones at most one slot, at two instants, in `TestPhonesOfASickEntryLoseAtMostThreeSlots`.
+
+A run of 21d27908 with 240 validators and 16,000 phones saturated its 20 cores: blocks took 3.6 s or more, and a phone worker lagged by 2 s. It broke `missed_deadline`, `send_rate`, `slow_recovery` and, for 30 payments after a drain of only 100 s, `no_outcome`.
+It also counted 12,429 `invalid shard` beside three substitutions. Those may be shards that overtook the proposer's heartbeat, which are not buffered.
+
 ## The second wave
 
-Not built. With a quarter of the middles or exits dead, only a failure between about 2.5 s before the boundary and the replies still costs a slot. Saving it needs a second packet from every phone, about 4 s after the boundary.
+Not built. With a quarter of the middles or exits dead, only a failure between about 3 s before the boundary and the replies still costs a slot. In `TestQuarterOfALayerFailsWithAtMostOneLostSlot` with `-instant-step 1s`, on lossless links,
+the p99 was 11.7 to 11.8 s for failures at 1 to 6 s, and 16.9 to 21.4 s at the other four instants. Saving that slot needs a second packet from every phone, about 4 s after the boundary.
 
 | objection | why |
 |---|---|
