@@ -27,7 +27,7 @@ Loopix's loops show that something drops, but not who. Miranda (Leibowitz et al.
 |---|---|---|
 | How phones get the links | In the header, as up to 8 bitmaps that each cut all links within them | The matrix has 1,600 B. Honest reporters agree, so one bitmap of 31 B covers all dropping exits. A healthy header is unchanged. |
 | How a path is drawn | Uniformly among the intact ones | Drawing the exit first lets it keep only its accomplices' links: both hops are then faulty in 10% of the packets and not 1.2%, with a tenth of the mixes. |
-| An entry's power | An eighth of the middles, and those that most entries report | Otherwise one entry sends all of its phones through one middle. |
+| An entry's power | An eighth of the middles, and those that most entries report | Otherwise one entry sends all of its phones through one middle. My first version let 41 entries and one middle also select one exit, and so trace every packet; their middles must now keep half of the average number of exits. |
 | How 80 mixes learn quickly | 16 probes a slot, and follow-ups once anybody reports the hop | Testing every link would add a fifth to an exit's packets at the design point. |
 | Report after one loss | No, after two slots | Each change costs every phone a full beacon. |
 | Floods | Losses on a link at three-quarters of its quota do not count | Three entries of ten can overrun an honest exit's quota. |
@@ -95,6 +95,9 @@ It now also leaves after three in 30 slots, which takes 6 and about 15 (derived)
 
 ## Left open
 
+- Entries disregard the links in a middle's report, while phones avoid only those in the header. A review by a language model found that 8, 16 and 27 middles which each report 40 random exits leave
+  0.6%, 5.3% and 12.5% of the paths reported, uncut and untested. If entries tested those too, the same mixes could crowd out an honest middle's report and have it removed.
+- Reports have no rate limit, so one faulty middle can cost every phone a full beacon in every slot.
 - An exit that discards only requests or hand-offs answers every probe. Only payments could show it, and they must not affect the routes.
 - A quarter of both layers at a loss of 20% needs 10 slots at 24 validators. At 240 it still loses about 1.2% in the twelfth and the fifteenth, so the model's test fails for that size.
 - `TestKnownIssueMinorityAndOneFailedPathExcludeAnHonestEntry` remains. It concerns the live set, which this rule does not touch.

@@ -155,19 +155,29 @@ func (d *Directory) CountHopReporters() (counts ValidatorTable[int]) {
 }
 
 // listAcceptedHops returns, by reporter, the reported next hops that are in use. Beyond its allowance, an entry's report
-// counts only for the middles that most entries report.
+// counts only for the middles that most entries report, and only if its other middles have not selected a few exits.
 func (d *Directory) listAcceptedHops() []Bitmap {
-	roster, mixes, counts := d.Roster, d.Roster.SelectMixes(d.Live), d.CountHopReporters()
-	entries := mixes.Intersect(roster.GetLayerSet(LayerEntry))
-	allowance := max(mixes.Intersect(roster.GetLayerSet(LayerMiddle)).Count()/entryAllowanceDivisor, 1)
+	roster, counts := d.Roster, d.CountHopReporters()
+	mixes := roster.SelectMixes(d.Live).Intersect(roster.Occupied())
+	entries, middles := mixes.Intersect(roster.GetLayerSet(LayerEntry)), mixes.Intersect(roster.GetLayerSet(LayerMiddle))
 	accepted := make([]Bitmap, len(roster.Members))
-	for id := range mixes.Intersect(roster.Occupied()).All() {
+	for id := range mixes.All() {
 		accepted[id] = roster.SelectNextHops(id, d.GetLossyHops(id).Intersect(mixes))
-		if !entries.Has(id) {
-			continue
+	}
+	exitCount := mixes.Intersect(roster.GetLayerSet(LayerExit)).Count()
+	countPaths := func(through Bitmap) (pathCount int) {
+		for id := range through.All() {
+			pathCount += exitCount - accepted[id].Count()
 		}
+		return pathCount
+	}
+	allowance, totalPathCount := max(middles.Count()/entryAllowanceDivisor, 1), countPaths(middles)
+	for id := range entries.All() {
 		hops := slices.SortedStableFunc(accepted[id].All(), func(a, b ValidatorID) int { return *counts.Get(b) - *counts.Get(a) })
-		hops = slices.DeleteFunc(hops, func(hop ValidatorID) bool { return 2**counts.Get(hop) > entries.Count() })
+		// The remaining middles must have half as many links to exits as the average one.
+		if remaining := middles.Subtract(accepted[id]); 2*countPaths(remaining)*middles.Count() >= totalPathCount*remaining.Count() {
+			hops = slices.DeleteFunc(hops, func(hop ValidatorID) bool { return 2**counts.Get(hop) > entries.Count() })
+		}
 		for _, hop := range hops[min(allowance, len(hops)):] {
 			accepted[id].Clear(hop)
 		}

@@ -87,6 +87,20 @@ func TestEntriesCutOverAnEighthOfTheMiddlesOnlyAsAMajority(t *testing.T) {
 	}
 }
 
+// Most entries keep one middle, which reports ever more exits.
+func TestEntriesAndAMiddleCannotSelectOneExit(t *testing.T) {
+	network := chaintest.NewNetwork(t, 48, chain.GetDefaultParameters(""))
+	roster := network.Directory.Roster
+	entries, middles, exits := roster.Layer(chain.LayerEntry), roster.Layer(chain.LayerMiddle), roster.Layer(chain.LayerExit)
+	commitHopReports(t, network, entries[:9], middles[1:]...)
+	for _, step := range []struct{ reportedExitCount, expectedCount int }{{8, 15}, {9, 2}, {15, 2}} {
+		commitHopReports(t, network, middles[:1], exits[:step.reportedExitCount]...)
+		if count := len(listCutHops(network.Directory, entries[0])); count != step.expectedCount {
+			t.Errorf("with %d reported exits, an entry has %d cut links, expected %d", step.reportedExitCount, count, step.expectedCount)
+		}
+	}
+}
+
 // A third of the middles report random exits, and the others the same dropper.
 func TestCutLinksAreBoundedAndHoldOnlyReportedLinks(t *testing.T) {
 	const maxSize = 250
