@@ -1,6 +1,7 @@
 package chain_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/chain/chaintest"
+	"github.com/bilvana/mixledger/internal/lab/knownissue"
 )
 
 // commitHopReports commits one report of hops by each of reporters.
@@ -127,4 +129,28 @@ func TestCutLinksAreBoundedAndHoldOnlyReportedLinks(t *testing.T) {
 	if size := len(network.Directory.CutLinks); size > maxSize {
 		t.Errorf("the cut links take %d bytes, expected at most %d", size, maxSize)
 	}
+}
+
+// A third of the middles each report half of the exits, and may then drop on those links untested.
+func TestKnownIssueReportedLinksBeyondTheHeadersGroupsStayInUse(t *testing.T) {
+	network, random := chaintest.NewNetwork(t, 240, chain.GetDefaultParameters("")), rand.New(rand.NewPCG(1, 2))
+	middles, exits := network.Directory.Roster.Layer(chain.LayerMiddle)[:26], network.Directory.Roster.Layer(chain.LayerExit)
+	var actions chain.Actions
+	for _, id := range middles {
+		var hops chain.Bitmap
+		for _, index := range random.Perm(len(exits))[:len(exits)/2] {
+			hops.Set(exits[index])
+		}
+		actions.HopReports = append(actions.HopReports, network.ReportHops(t, id, hops))
+	}
+	network.Commit(t, actions)
+	uncutCount := 0
+	for _, id := range middles {
+		uncutCount += network.Directory.GetLossyHops(id).Subtract(network.Directory.CutLinks.ListCutPeers(id)).Count()
+	}
+	var violation error
+	if uncutCount > 0 {
+		violation = fmt.Errorf("%d reported links stay in use", uncutCount)
+	}
+	knownissue.ExpectFailure(t, violation)
 }
