@@ -105,4 +105,7 @@ The first two are breaches of promise 3 and of the privacy figures by constructi
 
 - An entry that fails after its frames have left costs its phones the next slot. They exchange nothing with it until that packet, and a ping in every slot would cost a tenth of their data.
 - With 16 cohorts, about half of a dead entry's 2G phones lose a second slot. A ping, a handshake and the lead take them 4 s, and the first cohort has 2.7 s.
+- The whole of `national.toml`, on separate machines at 216720bb, had 29.4 s around the failure. Most of the tail was `slow_reply`, and 0.6% of the payments lost a second slot to `failover`. That is the share of the dead entries' 2G phones,
+  whose frames are due at about 5 s there. A handshake beside the ping would save them, but would follow every late frame, which is how [stalls became storms](phone-stalls.md). Not built.
+- In that run some backups had 8,425 phones for three slots, where an equal share is 6,500. A phone that has no time for its assigned backup stays with the first one, and tries again only a whole slot later, just after a packet. I did not confirm that cause.
 - The load generator needs a core for every 2,000 to 2,500 phones in the slot of a failure. At 3,750 it falls over a second behind.
