@@ -66,6 +66,8 @@ func (n *Node) onExecute(executed replica.Executed) {
 	})
 }
 
+func (n *Node) onPrevoteQuorum(slot uint64) { n.mixer.SetPrevotedSlot(slot) }
+
 // submitRequests gives the replica the transactions whose delay has ended, and the time at which the mix drains.
 func (n *Node) submitRequests() {
 	var transactions [][]byte

@@ -48,6 +48,12 @@ func (t *tip) listRoutedExits() chain.Bitmap {
 	return cmp.Or(exits.Intersect(t.roster.SelectMixes(t.directory.Live)), exits)
 }
 
+// listLinkedExits returns the routed exits without those whose links are all cut, which get no payment.
+func (t *tip) listLinkedExits() chain.Bitmap {
+	view := t.directory.GetView()
+	return cmp.Or(view.ListLinkedExits(view.ListMixes().Intersect(t.roster.GetLayerSet(chain.LayerMiddle))), t.listRoutedExits())
+}
+
 // scope is what every part that works on one height can read.
 type scope struct {
 	*environment

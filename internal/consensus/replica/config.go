@@ -82,6 +82,9 @@ type Config struct {
 	// A height has several such blocks if a round fails, and none if its block is downloaded with its
 	// certificate. OnExecute must return quickly, may not call the Replica, and may be nil.
 	OnExecute func(Executed)
+	// OnPrevoteQuorum is called with the earliest slot of the height once a quorum has prevoted a block. The rules of
+	// OnExecute apply.
+	OnPrevoteQuorum func(slot uint64)
 	// GetResumeTime returns the local time at which the process last resumed from a suspension. It may be nil, and
 	// a suspension may then lengthen timeouts as a slow machine does.
 	GetResumeTime func() time.Time

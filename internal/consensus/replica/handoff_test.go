@@ -214,3 +214,21 @@ func TestBlocksAwaitEveryExitIfNoneIsLive(t *testing.T) {
 		n.requirePaymentInNextBlock(n.nodes[id], n.genesis.Parameters.HandoffOffset*9/10)
 	}
 }
+
+func TestExitWhoseLinksAreAllCutIsNotAwaited(t *testing.T) {
+	directory := startNetwork(t, 12).genesis.Directory()
+	exits, middles := directory.Roster.GetLayerSet(chain.LayerExit), directory.Roster.Layer(chain.LayerMiddle)
+	exit := directory.Roster.Layer(chain.LayerExit)[0]
+	var group chain.Bitmap
+	group.Set(exit)
+	for index, middle := range middles {
+		group.Set(middle)
+		directory.CutLinks = chain.CutLinks(group.Append(nil))
+		if index == len(middles)-1 {
+			exits.Clear(exit)
+		}
+		if linked := (&tip{roster: directory.Roster, directory: directory}).listLinkedExits(); linked != exits {
+			t.Errorf("with %d cut links, %d exits are awaited, expected %d", index+1, linked.Count(), exits.Count())
+		}
+	}
+}

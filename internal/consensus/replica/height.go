@@ -153,6 +153,9 @@ func (h *heightState) addCertificate(certificate *protocol.Certificate) {
 	}
 	if h.certificates.add(certificate, h.clock.now); h.certificates.valid == certificate {
 		h.schedule.stages.PrevoteQuorum = h.schedule.getStageTime()
+		if h.config.OnPrevoteQuorum != nil {
+			h.config.OnPrevoteQuorum(h.schedule.getSlot())
+		}
 	}
 	h.guard.signer.RecordCertificate(h.roster, certificate)
 	h.emit(certificateAdded)

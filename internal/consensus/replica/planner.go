@@ -112,7 +112,7 @@ func (p *planner) createPlan() *protocol.Plan {
 	if p.isAwaitingCapacities() {
 		return nil
 	}
-	participants, exits := p.listParticipants(), p.listRoutedExits()
+	participants, exits := p.listParticipants(), p.listLinkedExits()
 	plan := &protocol.Plan{
 		Ranges: []protocol.Range{{Builder: p.self}}, Paced: p.paced,
 		Exits:     cmp.Or(participants.Intersect(exits), p.started.Intersect(exits)),

@@ -48,7 +48,9 @@ type inputs struct {
 	// executed is the header of the latest valid proposal, and answerExecuted uses the state after it.
 	executed       chain.Header
 	answerExecuted AnswerFunc
-	suspects       chain.Bitmap
+	// prevotedSlot is the latest slot whose block a quorum has executed.
+	prevotedSlot uint64
+	suspects     chain.Bitmap
 }
 
 // arrival is a frame or a message in the inbox.

@@ -165,6 +165,11 @@ func (m *Mixer) SetExecution(header chain.Header, answer AnswerFunc) {
 	m.updateInputs(func(latest *inputs) { latest.executed, latest.answerExecuted = header, answer })
 }
 
+// SetPrevotedSlot announces that a quorum has executed the block of slot, which this validator may still lack.
+func (m *Mixer) SetPrevotedSlot(slot uint64) {
+	m.updateInputs(func(latest *inputs) { latest.prevotedSlot = slot })
+}
+
 // SetSuspects names the members that are neither waited for nor probed.
 func (m *Mixer) SetSuspects(suspects chain.Bitmap) {
 	m.updateInputs(func(latest *inputs) { latest.suspects = suspects })

@@ -1,6 +1,7 @@
 package mix
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/gridtimer"
@@ -82,6 +83,34 @@ func (b *batcher) getStragglerDeadline(now time.Time, batch *replyBatch, pending
 		deadline = gridtimer.Latest(deadline, batch.stragglersSince.Add(wait))
 	}
 	return deadline
+}
+
+func (b *batcher) listCutPeers() chain.Bitmap {
+	return b.state.Directory.CutLinks.ListCutPeers(b.state.Self)
+}
+
+// keepProbesOpen returns circuits without the probes on cut links whose bundles are missing. No reply waits for such a
+// link, but it must be restored once its bundles are within a straggler's allowance.
+func (b *batcher) keepProbesOpen(now time.Time, state *slotState, batch *replyBatch, circuits []*circuit) []*circuit {
+	missing := b.listCutPeers().Subtract(batch.complete)
+	batch.releasedAt = now
+	return slices.DeleteFunc(circuits, func(upstream *circuit) bool {
+		if upstream.probe == nil || !missing.Has(upstream.nextKey.next) {
+			return false
+		}
+		upstream.probe.outcome, state.circuits[upstream.nextKey] = probeLate, upstream
+		batch.openProbes = append(batch.openProbes, upstream)
+		return true
+	})
+}
+
+// finishOpenProbes evaluates the open probes on the link to from, whose bundle has arrived.
+func (b *batcher) finishOpenProbes(at time.Time, batch *replyBatch, from chain.ValidatorID) {
+	if len(batch.openProbes) > 0 && at.Sub(batch.releasedAt) <= b.computeAllowance(from, stragglerAllowancePercent) {
+		b.releaseProbes(at, batch, slices.DeleteFunc(slices.Clone(batch.openProbes), func(upstream *circuit) bool {
+			return upstream.nextKey.next != from
+		}))
+	}
 }
 
 // isLoneAndUnheard reports whether straggler id has answered no ping, and may be the only operator to have failed.

@@ -223,3 +223,45 @@ func TestFaultyExitsCannotMakeAnHonestMiddleMissItsBatches(t *testing.T) {
 		}
 	})
 }
+
+// With large blocks a third of the middles get theirs only after the replies.
+func TestWaitForALateExitStartsAtThePrevoteQuorumAndOmitsACutLink(t *testing.T) {
+	const prevoteAt, executionAt = 24 * time.Second, 26 * time.Second
+	for name, test := range map[string]struct {
+		isPrevoted, isCut bool
+		expected          time.Duration
+	}{
+		"own execution":  {false, false, executionAt + 1500*millisecond},
+		"prevote quorum": {true, false, prevoteAt + 1500*millisecond},
+		"cut link":       {true, true, 23*time.Second + linkDelay},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			network := startNetwork(t, 12, chain.ScheduleSlotted, nil)
+			network.advanceTo(13 * time.Second)
+			var actions chain.Actions
+			if test.isCut {
+				var hops chain.Bitmap
+				hops.Set(exitID)
+				actions.HopReports = append(actions.HopReports, network.ReportHops(t, middleID, hops))
+			}
+			network.Commit(t, actions)
+			for id := range chain.ValidatorID(12) {
+				network.getMixer(id).SetChainState(network.buildChainState(id))
+			}
+			network.advanceTo(23 * time.Second)
+			executed := chain.Header{Height: 2, Slot: 2}
+			for _, id := range network.Directory.Roster.Layer(chain.LayerExit) {
+				if id != exitID {
+					network.getMixer(id).SetExecution(executed, answerAll)
+				}
+			}
+			if network.advanceTo(prevoteAt); test.isPrevoted {
+				network.getMixer(middleID).SetPrevotedSlot(2)
+			}
+			network.advanceTo(executionAt)
+			network.getMixer(middleID).SetExecution(executed, answerAll)
+			network.advanceTo(29 * time.Second)
+			expectNear(t, name, listBundles(network, middleID, entryID, 2)[0].departure, test.expected)
+		})
+	}
+}
