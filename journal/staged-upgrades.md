@@ -44,11 +44,12 @@ one is killed after the last block and one after its activation. Each wallet pay
 
 | validators | wallets | slot | slowest payment |
 |---|---|---|---|
-| 10 | 3 | 2 s | 13.8 s, 15.7 s |
+| 10 | 3 | 2 s | 12 to 16 s in 14 runs, 30 to 32 s in three |
 | 10 | 3 | 10 s | 29.7 s |
 | 30 | 3 | 10 s | 29.8 s |
+| 30 | 10 | 10 s | 39.1 s, 30.1 s, 30.1 s |
 
-With slots of 10 s a payment of this load takes one slot otherwise, so the switch costs two.
+With slots of 10 s a payment of this load takes one slot otherwise, so the switch costs two or three. The three slow runs with short slots ran at the same time, beside a network of 30 on the same cores; their cause was not traced.
 
 The service's restrictions were reproduced with `setpriv` and a read-only mount namespace: an unprivileged user, no new privileges, only `CAP_NET_BIND_SERVICE`, port 443, and commands run as root.
 Four validators switched, kept their process IDs and the capability, and were ready again. systemd itself was not run.
@@ -57,4 +58,4 @@ Four validators switched, kept their process IDs and the capability, and were re
 
 - The test build has the rules of format 5 under another number, so it exercises the switch and no conversion of state. The upgrades from the four releases cover conversions, through the same restart block.
 - Wallets do not update themselves. The pause is short only for a wallet that pays in both formats, which each staged release must provide.
-- The pause includes a start, which replays up to 60 blocks. It was measured with a small state.
+- The pause includes a start, which replays up to 60 blocks. It was measured with a small state, and with at most 30 validators.
