@@ -20,7 +20,7 @@ import (
 
 // Defaults of Config.
 const (
-	DefaultMaxSessions   = 50_000
+	DefaultMaxSessions   = 100_000
 	DefaultIdleTimeout   = 35 * time.Second
 	DefaultFrameInterval = 4 * time.Second
 	DefaultFrameBurst    = 12
