@@ -54,7 +54,8 @@ func (c *Connection) recordShare(now time.Time, source *session, share chain.Sha
 	record, period := &source.overloadRecord, c.genesis.GetSlot(source.ToNetworkTime(now))/overloadPeriodSlots
 	// The entry chooses period, so the phone's own clock says how many have passed.
 	elapsedCount := now.Sub(record.recordedAt) / (overloadPeriodSlots * c.genesis.Parameters.BlockInterval)
-	if !share.IsPartial() || source != c.entries.current || period == record.lastPeriod && elapsedCount == 0 {
+	isOwnEntry := c.entries.current != nil && c.entries.current.linkKey == source.linkKey // Also in a new handshake.
+	if !share.IsPartial() || !isOwnEntry || period == record.lastPeriod && elapsedCount == 0 {
 		return
 	}
 	*record = overloadRecord{period, now, record.history<<max(elapsedCount, 1) | 1}
