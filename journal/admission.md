@@ -49,7 +49,21 @@ and only the phones' backoff would help. That was not measured. Scenarios with e
 
 ## Measured
 
-See below.
+One run a row, side by side on one 32-core machine. The phones start together, and most are switched off at 80 s. *Served* is the admitted phones' share of the capacity, whose replies the phones counted.
+
+| limit | phones an entry; capacity | served | p50; p99 (s) | longest block interval (s) | p99 normal after |
+|---|---|---|---|---|---|
+| 5 Mbit/s, twice | 7,240; 3,720 | 97% | 18; 36 | 10.5 | 2 slots |
+| 5 Mbit/s, five times, 3 validators | 18,000; 3,810 | 96% | 28; 55 to 71 | 10.5 | 3 slots |
+| 5 Mbit/s, just above | 3,805; 3,551 | 94% | 14; 27 to 30 | **12.5** | all admitted after 3 slots |
+| 1 ms a datagram, twice | 1,605; 814 | 86 to 99% | 16; 35 | 10.2 | all admitted after 2 slots |
+| 1 ms a datagram, six times | 4,030; 600 to 720 | 97% | 30; 70 to 107 | 11.1 | **over 4 slots** |
+
+The first two rows precede the second receive queue. The host withheld CPU time during the next two, and the last ran on a busy machine, with 550 phones left for a capacity of 650. In the first two and the last the phones stayed off, so
+their payments failed the check with `no_outcome`. The fourth failed it too, after a drain of 100 s. No run had another violation. Phones used 0.14 to 0.40 MB an hour, where 0.39 is usual.
+
+Twelve validators whose four entries restart in turn with 0.5 ms a datagram, at 1,000 phones each, had no block interval over 10.2 s. One entry was excluded for one slot, at its restart, and the p99 was normal 40 s after the last one.
+With the share and the deferrals alone, all entries were excluded for a minute. `entry-load.toml` kept every phone, at a capacity of 15,243. Its p99 was 24 s, but its phones lagged by 2.6 s on the contended host, so that says nothing.
 
 ## What stands in the way
 

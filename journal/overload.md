@@ -73,4 +73,4 @@ Each confirmed all 104,318 payments, and passed the record check and `bench inva
 |---|---|---|
 | 19,795; 19,792; 19,789 | 4.2; 4.4; 4.5 | 33; 33; 33 |
 
-`TestKnownIssueOverloadMakesValidatorsSuspectsOrCostsBlocks` shows what stays open far beyond the design point.
+Too many phones are the subject of [admission.md](admission.md).
