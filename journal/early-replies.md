@@ -31,3 +31,8 @@ slot with a punctual commit was normal. The step is the 2.4 s for which the next
 
 The gain needs an uplink that idles before the commit, as it does while slow validators check or store a block. A commit that is late because the shards are leaves none. The first cohort's
 payments still take 13.5 s plus the commit.
+
+## Three validators
+
+Three validators with 12,500 phones lost 6% of their slots to `late_handoff` and 1.6% to `missing_reply`, and left 16 payments unconfirmed. I had suspected the same queue. But the payments were in their blocks on time, and
+`mesh_queue_full` was 14: with one mix in each layer, a slot's 4.2 MB of replies go to one peer, whose queue held 4 MB. It now holds 10 MB of replies. One run on a busy machine then had neither cause, and passed its check.

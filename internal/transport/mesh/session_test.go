@@ -105,6 +105,18 @@ func TestDeadPeerCostsLittleAndBlocksNobody(t *testing.T) {
 	})
 }
 
+func TestOnePeerCanGetTheRepliesOfAWholeSlot(t *testing.T) {
+	const packetCount, repliesPerMessage, replySize = 30_000, 128, 324
+	runNetwork(t, 2, 0, func(t *testing.T, n *testNetwork) {
+		for range packetCount/repliesPerMessage + 1 {
+			n.nodes[0].Send(1, egress.ClassReply, true, make([]byte, repliesPerMessage*replySize))
+		}
+		if count := n.nodes[0].getDropCount(dropQueueFull); count > 0 {
+			t.Errorf("%d messages were refused, expected 0", count)
+		}
+	})
+}
+
 func TestRekeyingLosesNoMessage(t *testing.T) {
 	runNetwork(t, 2, 0, func(t *testing.T, n *testNetwork) {
 		handshakeCount := n.nodes[0].GetStatistics().Handshakes
