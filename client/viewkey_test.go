@@ -73,9 +73,9 @@ func TestOfflineWalletFetchesARotatedViewKey(t *testing.T) {
 // runLargeNetwork pays account 21 in every slot, so its queries get arrivals that the old key does not verify.
 func TestSellerWhoIsPaidInEveryBlockFetchesARotatedViewKey(t *testing.T) {
 	runLargeNetwork(t, func(n *largeNetwork) {
-		seller := n.connectPhone(21, lossless).checkBalance()
+		seller := n.connectPhone(21, lossless)
 		for range 2 { // The first reading starts without a listed payment.
-			seller.outdateViewKey()
+			seller.checkBalance().outdateViewKey()
 			seller.readIncoming()
 			time.Sleep(3 * slotLength)
 			n.Update(func() {
@@ -87,5 +87,15 @@ func TestSellerWhoIsPaidInEveryBlockFetchesARotatedViewKey(t *testing.T) {
 			seller.expectBalance(openingBalance + seller.ListIncoming()[0].Index + 1)
 			n.Update(func() { n.isLost = nil })
 		}
+	})
+}
+
+func TestSellerWithoutAViewKeyNeedsNoStatementForArrivals(t *testing.T) {
+	runWithAccounts(t, largeAccountCount, func(n *testNetwork) {
+		n.dropStatements()
+		seller := n.connectPhone(0, lossless)
+		n.connectPhone(1, lossless).payAndConfirm("sale", newOutput(0, 100))
+		seller.readIncoming()
+		seller.expectBalance(openingBalance + 100)
 	})
 }

@@ -30,8 +30,8 @@ The funding and the refund of a payout are in neither, so the wallet of a fundin
 | **The received item holds the balance** | Chosen. It takes 3 to 5 B of an answer, and the wallet derives nothing. |
 
 My first version hashed the balance with no secret. A review by a language model showed that a payer, whose path can have the payee's item as a sibling, then finds the balance by guessing, in 0.07 s.
-I had taken the accumulator for a secret, but a recipient's earlier entries can be guessed too. The sent count had leaked in the same way. The item now holds the view key, which costs no byte of an answer;
-a blinding value in the answer would not fit at depth 17. A wallet without its view key gets a statement first. `TestPayerCannotGuessThePayeesItem` has the attack.
+I had taken the accumulator for a secret, but a recipient's earlier entries can be guessed too. The sent count had leaked in the same way. The item now holds a blinding that follows from the view key, and an answer carries it only for a wallet that lacks the key.
+With the key itself in the item, such a wallet needed a statement first, and the idle sellers' p99 in `sellers.toml` rose to 20, 50 and 20 s. `TestPayerCannotGuessThePayeesItem` has the attack.
 
 This was the second wrong balance from that derivation ([find 1](fault-check-scale.md#finds) was the first), so the derivation is deleted, with the limit of 60 blocks. An item also proves that its account is not frozen, since it was credited after the block's freezes.
 `TestArrivalsDoNotHideTheFundingOfAPayout` failed before. `TestSellerReadsTheNewestOfABacklogFirstAndCreditsEachOnce` now expects the whole balance with the first answer, in place of the old one.

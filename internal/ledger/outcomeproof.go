@@ -73,10 +73,19 @@ func (s PayeeState) appendTo(buffer []byte) []byte {
 	return binary.AppendUvarint(binary.AppendUvarint(buffer, s.SentCount), s.Balance)
 }
 
-// AppendReceivedItem appends the preimage for an account that has count received entries and state after the block. viewKey
-// keeps a payer, whose path can have the item's node as a sibling, from testing guesses of state.
-func AppendReceivedItem(buffer []byte, account uint32, viewKey *ViewKey, count uint64, state PayeeState) []byte {
-	buffer = append(binary.BigEndian.AppendUint32(append(buffer, itemReceived), account), viewKey[:]...)
+// ItemBlinding keeps a payer, whose path can have a received item's node as a sibling, from testing guesses of the PayeeState.
+type ItemBlinding [16]byte
+
+// DeriveItemBlinding returns the blinding of the item of an account with k and count received entries.
+func (k ViewKey) DeriveItemBlinding(count uint64) ItemBlinding {
+	var buffer [32]byte
+	digest := sha256.Sum256(binary.BigEndian.AppendUint64(append(append(buffer[:0], "mxl-rcv1"...), k[:]...), count))
+	return ItemBlinding(digest[:])
+}
+
+// AppendReceivedItem appends the preimage for an account that has count received entries and state after the block.
+func AppendReceivedItem(buffer []byte, account uint32, blinding ItemBlinding, count uint64, state PayeeState) []byte {
+	buffer = append(binary.BigEndian.AppendUint32(append(buffer, itemReceived), account), blinding[:]...)
 	return state.appendTo(binary.AppendUvarint(buffer, count))
 }
 
@@ -107,7 +116,7 @@ const (
 	itemHasAccumulator
 )
 
-const arrivalsAreSuperseded, arrivalsHaveStart = 2, 4
+const arrivalsAreSuperseded, arrivalsHaveStart, arrivalsHaveBlinding = 2, 4, 8
 
 // entryEscape precedes an entry in the form of a Page. Any other first byte is 1 + 2 * the index of a known
 // transaction, plus 1 if a summary follows. Zero ends the entries.
@@ -245,6 +254,8 @@ type Arrivals struct {
 	Height uint64
 	Path   merkle.ItemPath
 	PayeeState
+	// Blinding is nil unless the wallet lacks its view key.
+	Blinding *ItemBlinding
 	// Page starts at Query.End, which is not sent, unless HasStart is set.
 	Page Page
 	// HasStart is set if Page holds only the newest of the entries after Query.End.
@@ -256,7 +267,10 @@ type Arrivals struct {
 // AppendTo appends the binary form, which is not self-delimiting. An entry has 1 + its age in blocks in place of its height.
 func (a *Arrivals) AppendTo(buffer []byte) []byte {
 	kind := setFlag(setFlag(answerArrivals, arrivalsAreSuperseded, a.IsSuperseded), arrivalsHaveStart, a.HasStart)
-	buffer = a.appendTo(a.Path.AppendTo(append(buffer, kind, byte(a.Height))))
+	buffer = a.appendTo(a.Path.AppendTo(append(buffer, setFlag(kind, arrivalsHaveBlinding, a.Blinding != nil), byte(a.Height))))
+	if a.Blinding != nil {
+		buffer = append(buffer, a.Blinding[:]...)
+	}
 	if start := &a.Page.Start; a.HasStart {
 		buffer = append(binary.AppendUvarint(binary.AppendUvarint(buffer, start.Count), a.Height-start.Height), start.Accumulator[:]...)
 	}
@@ -269,7 +283,7 @@ func (a *Arrivals) AppendTo(buffer []byte) []byte {
 
 // IsArrivals reports whether answer claims to be an Arrivals.
 func IsArrivals(answer []byte) bool {
-	return len(answer) > 0 && answer[0]&^(arrivalsAreSuperseded|arrivalsHaveStart) == answerArrivals
+	return len(answer) > 0 && answer[0]&^(arrivalsAreSuperseded|arrivalsHaveStart|arrivalsHaveBlinding) == answerArrivals
 }
 
 // DecodeArrivals inverts AppendTo, for a query that named start and a height within 127 of nearHeight. The result aliases data.
@@ -282,6 +296,10 @@ func DecodeArrivals(data []byte, start Checkpoint, nearHeight uint64) (*Arrivals
 	arrivals := &Arrivals{Height: expandHeight(reader.Uint8(), nearHeight), IsSuperseded: kind&arrivalsAreSuperseded != 0}
 	arrivals.Path.ReadFrom(reader)
 	arrivals.PayeeState = PayeeState{SentCount: reader.Uvarint(), Balance: reader.Uvarint()}
+	if kind&arrivalsHaveBlinding != 0 {
+		arrivals.Blinding = new(ItemBlinding)
+		reader.Fill(arrivals.Blinding[:])
+	}
 	if arrivals.HasStart = kind&arrivalsHaveStart != 0; arrivals.HasStart {
 		start.Count = reader.Uvarint()
 		start.Height = arrivals.Height - reader.Uvarint()
@@ -302,10 +320,14 @@ func DecodeArrivals(data []byte, start Checkpoint, nearHeight uint64) (*Arrivals
 	return arrivals, nil
 }
 
-// Verify reports whether the received chain of account ends with Page, in the state with accountRoot. It fails unless
-// viewKey is the account's in that state.
+// Verify reports whether the received chain of account ends with Page, in the state with accountRoot. Without
+// Blinding, it fails unless viewKey is the account's in that state.
 func (a *Arrivals) Verify(accountRoot chain.Hash, account uint32, viewKey ViewKey) bool {
 	end := a.Page.ComputeEnd()
-	digest := sha256.Sum256(AppendReceivedItem(nil, account, &viewKey, end.Count, a.PayeeState))
+	blinding := viewKey.DeriveItemBlinding(end.Count)
+	if a.Blinding != nil {
+		blinding = *a.Blinding
+	}
+	digest := sha256.Sum256(AppendReceivedItem(nil, account, blinding, end.Count, a.PayeeState))
 	return len(a.Page.Received) > 0 && a.Path.Verify(accountRoot, digest, a.Path.HashSecondLeaf(accountRoot, end.Accumulator))
 }

@@ -295,10 +295,14 @@ func (r *reply) planAnswer(source stateReader, logs []*sentLog, size int) {
 	r.planSecondPart(source, r.answer.IsFirstPart)
 
 	isLive := query.Kind == ledger.QueryArrivals && query.End.Height <= statement.Height && statement.Height-query.End.Height < ledger.ArrivalsLifetime
-	if !isLive || !query.HasViewKey || room >= minNewestPageRoom || query.End.Count >= statement.Received.Count {
+	if !isLive || room >= minNewestPageRoom || query.End.Count >= statement.Received.Count {
 		return
 	}
-	r.arrivals = source.listArrivalsPaths(logs, statement.Number)
+	var missingKey *ledger.ViewKey
+	if !query.HasViewKey {
+		missingKey = &statement.ViewKey
+	}
+	r.arrivals = source.listArrivalsPaths(logs, statement.Number, missingKey)
 }
 
 // planPage starts the walk for the page that a request asks for.

@@ -110,7 +110,8 @@ func (e *executor) computeItems() []byte {
 		if offset, isSelected := tree.received.findItem(index); isSelected {
 			payee := getAccount(tree.credited, index)
 			tree.payees[offset] = ledger.PayeeState{SentCount: payee.Sent.Count, Balance: payee.Balance}
-			setItem(tree.sent.count+offset, ledger.AppendReceivedItem(buffer[:0], account, &payee.ViewKey, payee.Received.Count, tree.payees[offset]), &payee.Received)
+			blinding := payee.ViewKey.DeriveItemBlinding(payee.Received.Count)
+			setItem(tree.sent.count+offset, ledger.AppendReceivedItem(buffer[:0], account, blinding, payee.Received.Count, tree.payees[offset]), &payee.Received)
 		}
 	}
 	queue.Flush()
@@ -216,18 +217,20 @@ func (b *itemConfirmationBuilder) build(index, end int, hasAccumulator bool) *le
 // arrivalsPath proves an account's received chain after the block at blockHeight.
 type arrivalsPath struct {
 	blockHeight uint64
+	// missingKey is the account's view key if the wallet lacks it, and otherwise nil.
+	missingKey *ledger.ViewKey
 	ledger.Arrivals
 }
 
 // listArrivalsPaths returns those that logs have for account, newest first and without a page.
-func (r stateReader) listArrivalsPaths(logs []*sentLog, account uint32) (paths []arrivalsPath) {
+func (r stateReader) listArrivalsPaths(logs []*sentLog, account uint32, missingKey *ledger.ViewKey) (paths []arrivalsPath) {
 	for _, log := range slices.Backward(logs) {
 		tree := &log.outcomes
 		index, isCredited := slices.BinarySearch(tree.credited, account)
 		offset, isSelected := tree.received.findItem(index)
 		if height, isProvable := r.findProofHeight(log); isProvable && isCredited && isSelected {
 			path, _ := tree.nodes.BuildPath(tree.sent.count + offset)
-			paths = append(paths, arrivalsPath{log.height, ledger.Arrivals{Height: height, Path: path, PayeeState: tree.payees[offset]}})
+			paths = append(paths, arrivalsPath{log.height, missingKey, ledger.Arrivals{Height: height, Path: path, PayeeState: tree.payees[offset]}})
 		}
 	}
 	return paths
@@ -246,6 +249,9 @@ func (p *arrivalsPath) encodePage(page ledger.Page, hasStart bool, size int) []b
 	}
 	arrivals.Page = ledger.Page{Start: page.Start, Received: page.Received[:count]}
 	arrivals.HasStart, arrivals.IsSuperseded = hasStart, count < len(page.Received)
+	if p.missingKey != nil {
+		arrivals.Blinding = new(p.missingKey.DeriveItemBlinding(page.Received[count-1].Index + 1))
+	}
 	return padAnswer(arrivals.AppendTo(nil), size)
 }
 

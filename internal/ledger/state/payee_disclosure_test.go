@@ -35,7 +35,7 @@ func TestPayerCannotGuessThePayeesItem(t *testing.T) {
 	secondNode := hashNode(2*position+1, received.Accumulator[:])
 	payee, _ := f.state.GetAccount(1)
 	isConfirmed := func(viewKey ledger.ViewKey) bool {
-		digest := sha256.Sum256(ledger.AppendReceivedItem(nil, 1, &viewKey, 1, ledger.PayeeState{SentCount: 1, Balance: payee.Balance}))
+		digest := sha256.Sum256(ledger.AppendReceivedItem(nil, 1, viewKey.DeriveItemBlinding(1), 1, ledger.PayeeState{SentCount: 1, Balance: payee.Balance}))
 		return bytes.Equal(hashNode(position, slices.Concat(hashNode(2*position, digest[:]), secondNode)), path.Siblings[:merkle.NodeSize])
 	}
 	if !isConfirmed(payee.ViewKey) {
