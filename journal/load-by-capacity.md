@@ -62,3 +62,37 @@ In each run a phone process fell 1.1 to 2.4 s behind, which inflates all figures
 
 The reserve's rule removed the missing replies. The backups' rule gains nothing at the moment of the failure, where three slots are lost either way. An entry with over 1,500 phones is not pinged, so its phones notice its death a slot late. In the slot after they have
 moved, most frames at the backups are late. I did not trace that; the handshakes of thousands of phones shared those three cores. So neither run is near the 29 s that one lost slot allows.
+
+## Half of a layer is slow
+
+With 15% slow validators and layers of four, two slow members share a layer in about a quarter of the draws. They were not in reserve, since the others were not *more* than half, and with equal shares they set everybody's latency.
+
+I had rejected weights because a claim of a fast link would attract four times an honest slow member's packets. But what a faulty member gains is its share of the layer, and the reserve already allows twice an equal one. So the weights are now capped at that:
+a slow middle or exit has a quarter of a fast one's share, or more where a fast one would exceed the cap. Exactly half of a layer can be in reserve. Both need most of the roster to be fast, so a network of slow links gives a claim nothing.
+Entries still take equal numbers of groups, since part of a group is a smaller anonymity set.
+
+`scenarios/slow-half-layer.toml` has 15,000 phones and two slow middles of four, and a fast one dies at 44 s. Each row is one run, and every record passed its check.
+
+| | host | p99 up to 50 s; afterwards | maximum | missing or slow replies |
+|---|---|---|---|---|
+| before | 8 cores of a busy machine | 47.8; 42.3 s | 103 s | 5,583 |
+| after, with the admission of phones by load | the same | 24.0; 23.0 s | 44 s | 2 |
+| after | 10 cores of a contended virtual machine | 35.1; 21.4 s | 55 s | 42 |
+| after | the same | 23.4; 19.7 s | 35 s | 25 |
+
+Slots without late frames or hand-offs had a p99 of 14.2 to 16.4 s. Phone processes fell 0.2 to 0.6 s behind in all four runs. When the reserve joins, the drain time needs about three slots to follow, and some hand-offs are late until then.
+
+## Rolling blackouts
+
+These runs include the sweeps of [several-layers.md](several-layers.md). Each has 15% slow validators and two blackouts, and passed its check.
+
+| validators; phones | host | p99 around the cuts | between them | phones' lag |
+|---|---|---|---|---|
+| 15; 15,000, one death in each layer, before the sweeps | 8 cores of a busy machine | 34.8; 29.7 s | 14.7 to 22.5 s | 0.2 s |
+| the same, with them | the same | **22.9; 21.2 s** | **13.6 to 14.2 s** | 0.2 s |
+| 24; 30,000 (`rolling-blackouts.toml`) | the same | 33.7; 24.4 s | 15.6 to 33.3 s | 2.2 s |
+| the same | 22 cores of a contended virtual machine | 39.0; 24.4 s | 15.0 to 24.3 s | 0.7 s |
+| the same, with seed 6 | the same | 40.9; 24.4 s | 15.0 to 27.5 s | 0.5 s |
+
+The targets of 29 and 19 s hold where one entry of four or five fails. They were missed at the first cut of the larger runs, which takes three of seven entries, so that the others go from 4,300 to 7,500 phones. The slots were lost to late frames and failovers, not to replies.
+No host was quiet: the virtual machine's CPUs waited for their host for longer than they ran. So I do not know how much of that miss is the product's, and a quiet run of `rolling-blackouts.toml` is the next step.
