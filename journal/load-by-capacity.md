@@ -77,10 +77,11 @@ Entries still take equal numbers of groups, since part of a group is a smaller a
 |---|---|---|---|---|
 | before | 8 cores of a busy machine | 47.8; 42.3 s | 103 s | 5,583 |
 | after, with the admission of phones by load | the same | 24.0; 23.0 s | 44 s | 2 |
+| after | the same, less busy | 15.6; 14.9 s | 25 s | 5 |
 | after | 10 cores of a contended virtual machine | 35.1; 21.4 s | 55 s | 42 |
 | after | the same | 23.4; 19.7 s | 35 s | 25 |
 
-Slots without late frames or hand-offs had a p99 of 14.2 to 16.4 s. Phone processes fell 0.2 to 0.6 s behind in all four runs. When the reserve joins, the drain time needs about three slots to follow, and some hand-offs are late until then.
+Slots without late frames or hand-offs had a p99 of 14.2 to 16.4 s. Phone processes fell 0.14 s behind in the third run, and 0.2 to 0.6 s in the others. When the reserve joins, the drain time needs about three slots to follow, and some hand-offs are late until then.
 
 ## Rolling blackouts
 
