@@ -68,6 +68,8 @@ With the share and the deferrals alone, all entries were excluded for a minute. 
 ## What stands in the way
 
 - A cold start far above the capacity takes one to two minutes, since every phone needs a handshake before it can take turns.
+- `overload-uplink.toml` with a drain of 330 s left 7 of 9,295 payments open. All were made in the first 43 s, six were never signed, and the seventh left after 451 s. That fits the wallet's random delay of up to an hour for a phone
+  whose first session came late, but I did not trace it. The two overload scenarios can therefore fail their check with `no_outcome`.
 - With 5 ms a datagram from one instant on, six simulated validators with 120 connected phones had not recovered after ten slots. The measured cost needs two slots to follow such a step, and the validators' own datagrams then fill their cores.
 - Phones that move because their entry has failed all go to one backup if there is one cohort. Near the capacity that backup is overloaded until they return.
 - With too few cohorts for the uplink, the hand-off follows the last packets only over several slots. At 5 Mbit/s and eight cohorts, 1.6% of the packets missed it.
