@@ -33,6 +33,11 @@ type motionResult struct {
 
 // submitMotion completes and signs motion, and returns once a block holds it.
 func (n *Node) submitMotion(ctx context.Context, motion chain.Motion) (openedNumber uint32, err error) {
+	// A validator that was removed while offline gets no further block, so its directory still lists it.
+	latest := n.links.Load().Latest
+	if _, isMember := latest.FindVoteKey(n.signer.PublicKey()); !isMember && latest.Epoch > n.chainState.Load().Directory.Roster.Epoch {
+		return 0, errNotMember
+	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	request := motionRequest{motion, make(chan motionResult, 1)}
@@ -106,7 +111,8 @@ func findOpenedProposal(directory *chain.Directory, motion chain.Motion, height 
 			return open.Number, nil
 		}
 	}
-	return 0, errors.New("a conflicting roster change has already superseded the proposal")
+	// An outcome names no author, so it cannot be matched with the motion.
+	return 0, fmt.Errorf("block %d opened the proposal, which has closed since and may be applied; `mixledger roster proposals` lists the outcomes", height)
 }
 
 func (n *Node) submitActions(ctx context.Context, actions chain.Actions) error {

@@ -139,3 +139,41 @@ func TestAuthorWithoutALinkToALiveMemberLeavesItsRemovalToAnotherValidator(t *te
 		n.WaitForProposalState(authorIndex, number, chain.ProposalApplied)
 	})
 }
+
+func TestValidatorThatIsRemovedWhileOfflineRefusesRequests(t *testing.T) {
+	t.Parallel()
+	Run(t, 4, func(t *testing.T, n *Network) {
+		n.StopValidators(3)
+		n.ChangeRoster(removeMembers(n.Genesis.Members[3]), 0, 1, 2)
+		n.StartValidators(3)
+		n.WaitForStatus(3, "its removal", func(status node.Status) bool { return status.Removed })
+		if _, err := n.GetAdmin(3).Propose(t.Context(), setParameter("collector_count", 2)); err == nil || !strings.Contains(err.Error(), "not a member") {
+			t.Fatalf("the proposal returned %v, expected a refusal", err)
+		}
+	})
+}
+
+func TestAuthorThatMissesTheApplicationOfItsProposalReportsNoFalseOutcome(t *testing.T) {
+	t.Parallel()
+	parameters := chain.GetDefaultParameters("")
+	parameters.SnapshotBlocks = 3
+	RunWithParameters(t, 4, parameters, func(t *testing.T, n *Network) {
+		setInboundLoss := n.setLinkFaults(map[int]linkFault{0: func(isInbound bool, _ udp.Datagram) (time.Duration, bool) { return 0, isInbound }})
+		n.WaitForStatus(0, "its votes", func(status node.Status) bool { return status.Ready })
+		n.sleepUntilSlot(1)
+		time.Sleep(3 * time.Second)
+		result := make(chan error, 1)
+		go func() {
+			_, err := n.GetAdmin(0).Propose(t.Context(), setParameter("collector_count", 2))
+			result <- err
+		}()
+		n.sleepUntilSlot(1) // The others hold the motion, and no block does yet.
+		setInboundLoss(true)
+		n.ApproveProposal(1, 1, 2, 3)
+		n.WaitForProposalState(1, 1, chain.ProposalApplied)
+		setInboundLoss(false)
+		if err := <-result; err != nil && !strings.Contains(err.Error(), "has closed since") {
+			t.Fatalf("the applied proposal returned %v, expected its number or a reference to the outcomes", err)
+		}
+	})
+}
