@@ -41,7 +41,7 @@ My first score also counted missing headers, and moved a phone that missed one i
 
   That gains little and keeps the stall, so it was dropped.
 - Two failed mixes of eight cost 5.4% of four slots' payments a slot: a simulated p99 of 19.2 to 19.5 s, not 12 s.
-- Droppers are reported and no longer bypassed (`inprocess.TestKnownIssueDroppingMixStaysInUse`), so they move phones sooner: see the first table.
+- Droppers are reported and no longer bypassed, so they move phones sooner: see the first table. They have since [lost their links](cut-links.md).
 
 A tenth of the mixes now need 50 payments to find an account's entry.
 

@@ -8,7 +8,7 @@ after its check, or that the user had released on another copy. A code of 0.3.0 
 **Cause.** The ledger recognised only a part with an equal tag and equal rows, and checked only a list's first part, only against other list starts. Everything else relied on what a
 wallet had read, and a wallet cannot read what executes after it signs.
 
-**Fix.** The ledger refuses a payment that conflicts with one that its signer cannot have accounted for ([rules](../docs/protocol/ledger.md#order-ids)).
+**Fix.** The ledger refuses a payment that conflicts with one that its signer cannot have accounted for ([rules](../docs/protocol/ledger-v4.md#order-ids)).
 
 - A single payment has a 7-byte order ID, under which the ledger pays one row. Another row gets outcome 44 and is held. If the user releases it, it is signed as forced.
 - Every part of a list signs its known count, and is refused if an unknown entry paid one of its recipients, or paid under its tag.

@@ -18,7 +18,7 @@ In 64 Poisson runs with four patterns of outages, 9 phones avoided their entry a
 | case | why | test |
 |---|---|---|
 | A Poisson phone that is offline half of the time loses most probes. | An entry can imitate a short outage when it sees a probe's pair. See the attempt below. | `connection.TestKnownIssueFrequentOutagesMoveAPoissonPhoneOffItsEntry` |
-| Most of a layer drops packets. | The phone sees the same as behind a faulty entry. See the proof below. | `connection.TestKnownIssueMostOfALayerMovesAPhoneOffItsEntry` |
+| Most of a layer drops packets. | The phone sees the same as behind a faulty entry. See the proof below. Since closed outside the phone, by [cut links](cut-links.md). | `connection.TestMostOfALayerCannotMoveAPhoneOffItsEntry` |
 | A minority excludes an honest validator with the help of a failed path, a flood or delayed blocks. | Not attempted. A higher threshold only needs more failed paths, and would keep a mix that a third cannot reach. | `inprocess.TestKnownIssueMinorityAndOneFailedPathExcludeAnHonestEntry` |
 | A member that was readmitted with its first descriptor had no mix key for two rotations. | Closed: that descriptor is [now refused](bug-retired-vote-key.md), so its expected-failure test was removed. | `inprocess.TestRemovedValidatorErasesItsVoteKey` |
 
@@ -26,7 +26,7 @@ In 64 Poisson runs with four patterns of outages, 9 phones avoided their entry a
 of outages, 18 left their entry before, 8 with that rule, and 5 once the entry also retransmitted single replies for 15 s. Acknowledged probes still lost their replies in an outage, which the phone does not notice.
 The rule added traffic to other validators and left the bug, so it was dropped.
 
-**No fix for the second row.** An entry sees each packet's middle. A faulty one can drop all packets except those for one middle, and say that it forwarded them. Its phone then receives exactly what it receives from an honest entry
+**No fix on the phone for the second row.** An entry sees each packet's middle. A faulty one can drop all packets except those for one middle, and say that it forwarded them. Its phone then receives exactly what it receives from an honest entry
 whose other middles drop packets, so any rule decides both cases alike. A phone that stays gives a faulty entry the choice of its middle, and with that middle's key the exit of every packet that arrives. Trying another entry is the move itself.
 
 **Test.** The cases `frequent outages of 8 s` and `every fifth beacon is lost` of `connection.TestPhoneDoesNotAvoidAnHonestEntry` fail without the fixes.

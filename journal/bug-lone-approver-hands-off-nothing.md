@@ -10,3 +10,4 @@
 Handing off would not have been enough, since the approver downloads each block after its commit and its replies miss the batch. "Not ready" would have made it a suspect of the replica, and the rules for joining a restart count on the approvers not being suspects.
 
 **Test.** `TestExitThatAloneApprovesARestartLeavesTheRoutes` plays the approval on whole validators. It replaces the replica's known-issue test, which required the exit to stay live.
+An approval that is too late for the slot's certificate still [costs one slot](changed-tests-failures.md#weaker).

@@ -11,7 +11,7 @@ An entry and a middle cost 21 of 164. With 0.76 s between the two it was 0 of 19
 
 **Failed first.** With only the batches waiting, 17 of 136 payments were slow. With a limit of 0.9 s, one exit at 0.87 s made 32 of 109 slow.
 
-**Open.** Beyond 1 s the two still drop each other's replies, as in 0.3.0. No fix was tried: waiting longer would let one faulty mix use a batch's whole timeout.
+**Left at first.** Beyond 1 s the two still dropped each other's replies, as in 0.3.0. No fix was tried then: waiting longer would let one faulty mix use a batch's whole timeout.
 
 **Rerun.** The two pairs had 2 of 143 and 0 of 144 slow payments. A middle or an exit alone at 0.87 s had none of 160.
 

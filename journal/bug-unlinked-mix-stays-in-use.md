@@ -7,6 +7,6 @@ The status names the mix under `Degraded`. Without the fault it was 1 of 300.
 
 **Cause.** A third of the stake must suspect a member, and the adjacent layer holds two sevenths. The mix passes its link test, since the other peers answer. Only an entry acts on suspecting most of the next layer.
 
-**Open.** No fix was tried. A mix that reaches no member of an adjacent layer could report that it is not ready, unless it is the last of its layer.
+**Fix.** The upstream end reports each such link, and phones avoid it ([cut-links.md](cut-links.md)). A mix that reaches no member of an adjacent layer could instead report that it is not ready; that was not tried.
 
-**Test.** `TestKnownIssueMixWithoutALinkToAnAdjacentLayerStaysInUse`, which is expected to fail.
+**Test.** `TestMixWithoutALinkToAnAdjacentLayerLeavesTheRoutes`.

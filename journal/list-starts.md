@@ -16,7 +16,7 @@ Only the last was built. The others were judged by reasoning.
 | Execute an empty transaction first, and check by its proof | No ledger rule, but a user who resolves the held list cannot stop the first copy's signed one |
 | Sign the length, and refuse only if a *list* started after it | Chosen. Own payments force no new check. A list is one more order record, so the statement and the snapshot keep their formats |
 
-[The protocol](../docs/protocol/ledger.md#checks) has the rule. The argument: a wallet's `Base` passes a foreign entry only by holding
+[The protocol](../docs/protocol/ledger-v4.md#checks) has the rule. The argument: a wallet's `Base` passes a foreign entry only by holding
 its checked lists. So a foreign list is before the signed length, and the wallet holds, or after it, and the ledger refuses.
 
 One byte suffices. With a sequence number at most 127 above the known `end`, fewer than 256 entries can precede the start, and their records

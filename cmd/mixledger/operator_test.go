@@ -39,6 +39,7 @@ func TestOperatorCommandsSetUpANetworkAndRefuseMistakes(t *testing.T) {
 		{assemble + "--out one --parameters parameters.json a/descriptor.json b/descriptor.json c/descriptor.json", ""},
 		{assemble + "--out two --parameters parameters.json c/descriptor.json a/descriptor.json b/descriptor.json", ""},
 		{assemble + "--out two a/descriptor.json b/descriptor.json c/descriptor.json", "exists"},
+		{assemble + "--out three --parameters a/descriptor.json a/descriptor.json b/descriptor.json c/descriptor.json", "unknown field"},
 		{"genesis verify one", ""},
 		{"genesis install one a", ""},
 		{"genesis install two a", "already belongs to a network"},

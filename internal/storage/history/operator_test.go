@@ -393,6 +393,18 @@ func TestValidatorThatIsCutOffRefusesTheRemovalOfTheHolders(t *testing.T) {
 	}
 }
 
+func TestRemovalOfADeadMemberIsRefusedWithoutAReachableQuorum(t *testing.T) {
+	runWithOldSegment(t, listEqualStakes(4), func(t *testing.T, n *testNetwork) {
+		n.waitForShares()
+		n.stopValidator(n.validators[2])
+		n.stopValidator(n.validators[3])
+		const expected = "reaches members with 20 of 40 stake"
+		if err := n.checkRemainder(n.validators[0], 3); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error is %v, expected %q", err, expected)
+		}
+	})
+}
+
 func TestDeadOrCompromisedMemberCanBeRemoved(t *testing.T) {
 	for _, memberCount := range [...]int{4, 7, 8, 10, 16} {
 		t.Run(fmt.Sprint(memberCount, " members"), func(t *testing.T) {
