@@ -1,7 +1,7 @@
 # Tests that changed with proposals, cut links and overload
 
 No fault test may be loosened in place of a fix. A language model that had written none of the changes read every test, emulator and CI step that was modified or deleted since f4987e04.
-It ran the doubtful ones with other schedules, and did not repeat the authors' runs against the old code. No existing scenario, seed or fixture changed, and no rule of `lab/invariants` or `lab/bench/check`.
+It ran the doubtful ones with other schedules, and did not run the replacements against the old code. No existing scenario, seed or fixture changed, and no rule of `lab/invariants` or `lab/bench/check`.
 
 ## Made stricter again
 
@@ -20,7 +20,7 @@ It ran the doubtful ones with other schedules, and did not repeat the authors' r
 | `TestDistantSuspectIsAwaitedUpToTwiceTheRoundTripLimit` | A suspect at 1.08 s is now awaited, and one at 1.68 s is not. | That is the [fix](distant-members.md#pairs-and-the-distant-validators-own-transactions). The tests that bound one faulty mix's delay are unchanged. |
 | `TestMostOfALayerCannotMoveAPhoneOffItsEntry` | Emulated ARM omits it, and ran its predecessor. | It still runs natively and under the race detector. The other tests that emulation now omits are new. |
 
-The lone approver's test has one instant, at which the certificate precedes the next packets. With an approval at 2 or 6 s no phone lost a slot either (one run each). At 7.5, 9.5 and 0.5 s, 5 to 16 of 30 phones lost one slot, and
+The lone approver's test has one instant, at which the certificate precedes the next packets. With an approval at 2 or 6 s no phone lost a slot either (one run each). At 7.5, 9.5 and 0.5 s, 4 to 16 of 30 phones lost one slot, and
 none lost two (five runs each, with three exits). So a late approval costs what the exit's death would. The changelog had said that it costs nothing.
 
 ## Emulators
