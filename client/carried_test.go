@@ -263,15 +263,20 @@ func TestCodesAndDirectPaymentsOfABusyPayerConfirmInOneSlot(t *testing.T) {
 	})
 }
 
+// raiseStake puts a roster change into the next block that adds 1 to the stake of member id.
+func (n *testNetwork) raiseStake(id chain.ValidatorID) {
+	n.Update(func() {
+		member := n.Chain.Directory.Roster.Members[id]
+		member.Stake++
+		n.Actions.Change = n.Chain.Approve(n.t, chain.RosterChange{Epoch: n.Chain.Directory.Roster.Epoch, Upsert: []chain.Member{member}})
+	})
+}
+
 func TestBuyerVerifiesAReceiptCodeAfterValidatorChanges(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		buyer, seller := n.openOfflinePhone(0), n.connectPhone(1, lossless)
 		for range 2 {
-			n.Update(func() {
-				member := n.Chain.Directory.Roster.Members[2]
-				member.Stake++
-				n.Actions.Change = n.Chain.Approve(n.t, chain.RosterChange{Epoch: n.Chain.Directory.Roster.Epoch, Upsert: []chain.Member{member}})
-			})
+			n.raiseStake(2)
 			time.Sleep(3 * slotLength)
 		}
 		carried := seller.carry(buyer.signCode("p", newOutput(1, 5), ""), StatusConfirmed, settleTimeout)

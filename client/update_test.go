@@ -11,11 +11,7 @@ import (
 func TestWalletThatNeverConnectsLearnsOfALaterFormatFromAReplyCode(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		for range 2 {
-			n.Update(func() {
-				member := n.Chain.Directory.Roster.Members[0]
-				member.Stake++
-				n.Actions.Change = n.Chain.Approve(n.t, chain.RosterChange{Epoch: n.Chain.Directory.Roster.Epoch, Upsert: []chain.Member{member}})
-			})
+			n.raiseStake(0)
 			time.Sleep(2 * slotLength)
 		}
 		var header certifiedHeader

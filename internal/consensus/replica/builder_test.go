@@ -17,18 +17,26 @@ const (
 	dividedBlockCount = 6000 // payments
 )
 
-// startDividedNetwork returns a network whose next block has four ranges, and takes about half a second to upload.
-func startDividedNetwork(t *testing.T) *testNetwork {
+// startSlowUplinkNetwork returns a network after its first block, with testRangeCount ranges of accounts and the uplink
+// of homeLink divided by uplinkDivisor.
+func startSlowUplinkNetwork(t *testing.T, validatorCount, accountCount int, uplinkDivisor int64) *testNetwork {
 	t.Helper()
-	n := startNetwork(t, 48, useLinks(func(int) linkProfile {
+	n := startNetwork(t, validatorCount, useLinks(func(int) linkProfile {
 		profile := homeLink
-		profile.uplinkBitsPerSecond /= 4
+		profile.uplinkBitsPerSecond /= uplinkDivisor
 		return profile
 	}), func(n *testNetwork) {
-		n.addAccounts(dividedBlockCount / 4)
+		n.addAccounts(accountCount)
 		n.accountsPerRange = len(n.keys) / testRangeCount
 	})
 	n.runBlocks(1)
+	return n
+}
+
+// startDividedNetwork returns a network whose next block has four ranges, and takes about half a second to upload.
+func startDividedNetwork(t *testing.T) *testNetwork {
+	t.Helper()
+	n := startSlowUplinkNetwork(t, 48, dividedBlockCount/4, 4)
 	exits := n.nodes[0].peers.exits
 	for _, r := range n.waitForPlan().Ranges {
 		exits.Clear(r.Builder) // A test may stop it.

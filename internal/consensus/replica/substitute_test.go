@@ -16,15 +16,7 @@ func TestFailureOfAQuarterOfTheRelaysCostsNoRoundAndLittleTime(t *testing.T) {
 	for _, offset := range []time.Duration{400 * time.Millisecond, 1900 * time.Millisecond} {
 		t.Run(fmt.Sprint(offset), func(t *testing.T) {
 			t.Parallel()
-			n := startNetwork(t, validatorCount, useLinks(func(int) linkProfile {
-				profile := homeLink
-				profile.uplinkBitsPerSecond /= 20
-				return profile
-			}), func(n *testNetwork) {
-				n.addAccounts(paymentCount / 4)
-				n.accountsPerRange = len(n.keys) / testRangeCount
-			})
-			n.runBlocks(1)
+			n := startSlowUplinkNetwork(t, validatorCount, paymentCount/4, 20)
 			var failed chain.Bitmap
 			for id := chain.ValidatorID(0); id < validatorCount; id += 4 {
 				failed.Set(id)
