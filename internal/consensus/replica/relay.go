@@ -14,9 +14,9 @@ const (
 	// quorumWaveShare of the stake gets the block before the rest. Above a quorum, it covers slow and failed voters.
 	quorumWaveShare = 0.78
 	// exitLeadUploadTime is the upload time of the last ranges, which the exits get before the second wave. That is
-	// about 0.45 s, in which they finish the block and answer. The second wave gets the earlier ranges together with
+	// about 0.6 s, in which they finish the block and answer. The second wave gets the earlier ranges together with
 	// them, so that a slow CPU has the whole transfer to check them.
-	exitLeadUploadTime = time.Second
+	exitLeadUploadTime = 1500 * time.Millisecond
 	// repairDelay is the silence, after the proposal, that makes a validator ask for shards.
 	repairDelay = 300 * time.Millisecond
 	// repairSourceCount peers are asked in each attempt after the first, which shows that few hold the stripe.
