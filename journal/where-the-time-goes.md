@@ -123,17 +123,22 @@ one entry or a few sent their last frames after 10 s, which is the p99.9 of 21.4
 ## Machines without AVX-512
 
 Such a validator needs 1.3 s for a block of 96,000 payments, by its profile: 0.77 s for signatures, 0.25 s to execute, 0.19 s for the trees and 0.07 s to parse. The second wave got that block
-within 1.1 s, after 0.85 s in which it had nothing to do. It now gets all but the last ranges together with the exits, whose lead is thus at most 0.45 s. Blocks of the design point are too small to be affected.
+within 1.1 s, after 0.85 s in which it had nothing to do. It now gets all but the last ranges together with the exits, whose lead was thus at most 0.45 s. Blocks of the design point are too small to be affected.
 
 | `BenchmarkPeakBlock`, 100,000 payments, from the hand-off; two runs each | commit before | after | last exit executes, before | after |
 |---|---|---|---|---|
 | all fast | 2.58, 2.56 s | 2.48, 2.48 s | 1.36, 1.35 s | 1.94, 1.94 s |
 | half with a third of the speed | 3.44, 3.54 s | 3.22, 3.13 s | 1.86, 1.96 s | 2.53, 2.46 s |
 
-The exits lose nothing by executing later, since their replies wait for the second wave's shards in any case. The proposer also gets the last lane later, so it replaces a dead builder up to 0.6 s later (derived).
+I expected the exits to lose nothing by executing later, since their replies wait for the second wave's shards in any case. The proposer also gets the last lane later, so it replaces a dead builder up to 0.6 s later (derived).
 
 With this change alone (a34bc4c7), `quarter-million.toml` with AVX-512 off on every other machine had a **p99 of 18.97 s**, against 21.1 s: one run each, on different machines. The last frames left at 7.2 to 10.4 s.
 The commit was at 4.2 to 4.5 s and so hardly earlier, which means that I cannot credit the whole difference to the change. The first frames left 0.15 s after the commit: each of its 20 exits answers four times the payments of one among 80.
+
+A run without that handicap, at af56e114, had a **p99 of 19.87 s**, where 1b8034bf had 17.9 s. The commit was at 4.0 s, and the median entry sent its frames from 4.3 to 7.3 s. Two things cost the rest.
+
+- One entry of the 20 sent its first frames at 4.8 to 6.7 s in every full slot and its last ones at 10 to 14 s, and 3,100 packets of phones came late to one entry. It asked for no shard, so I suspect a starved host. That is not proven.
+- The exits' lead was only 0.3 s, and the first frames followed the commit by 0.2 to 0.3 s. So my claim that the exits lose nothing was wrong: they need about 0.8 s for the trees, the answers and the slowest among them. The last 1.5 s of the upload now go to the exits first, not the last second.
 
 I looked for a cheaper signature check again, and built none of these (all derived).
 
@@ -157,6 +162,43 @@ so the next block had three ranges, of which one again held most. Ranges are now
 | with the new cut | 3.5 to 3.6 s | 16.1 s | 15.1 to 16.1 s; 15.84 s overall |
 
 The first run also lost a quarter of every layer. The p99 around that was 37 s, with 16% of the payments losing a slot to the failover.
+
+## The national programme
+
+A quarter of it, at 6e63c541, had a p99 of 15.3 to 15.8 s in the full slots before its failure, and 26.5 s around it. Afterwards two slots lost a whole exit's payments. In both, a validator with a slow uplink had declined to propose.
+The round change lasted until the hand-off, and the builders did not wait for that exit, probably because it had missed the plan. A simulation of 15 such rounds lost nothing, so I removed the occasion: a slow minority is no longer drawn as proposer or collector.
+
+The whole of `national.toml` then ran at 216720bb, with `drain_s = 90`, and **missed all its targets but that of memory before the failure.** No block needed a second round.
+
+| | target | measured |
+|---|---|---|
+| p99 of the full slots before the failure | 16 s | 16.5 to 18.2 s, and 22.8 and 19.7 s in the two after the load's step |
+| p99 around the failure | 29 s | 29.4 s |
+| p99 of the slots afterwards | 18 s | 17.4 to 19.7 s |
+| largest validator | 1 GB | 804 MB before the failure, and 1,041 MB once the dead had restarted |
+
+| step | half | 90% | last | layer | computing | sending | disk | waiting | for what |
+|---|---|---|---|---|---|---|---|---|---|
+| first shard | 1.49 | 1.54 | 1.62 | middles; exits | 11%; 17% | 31%; 55% | 0 | 68%; 43% | the last hand-off, at 1.33 where the quarter had 1.08 |
+| exits have the block | 3.02 | 3.09 | 4.06 | all | 23 to 37% | 83 to 89% | 0 | 11 to 16% | |
+| exits reply | 3.44 | 3.80 | 4.63 | exits | 56% | 79% | 1% | 9% | |
+| prevote quorum, from the first shard | 3.98 | 4.02 | 4.24 | all | 31 to 39% | 65 to 86% | 0 | 10 to 26% | the slower voters |
+| commit | 4.16 | 4.56 | 5.79 | entries | 25% | 3% | 2% | 73% | two links |
+| middles reply | 5.17 | 5.33 | 5.40 | middles | 23% | 35% | 1% | 49% | **the last exit** |
+| entries reply | 5.85 | 5.90 | 5.94 | entries | 18% | 74% | 0 | 25% | |
+| whole slot | | | | all | 16 to 18% | 35 to 40% | 0 | 55 to 60% | |
+
+In every slot the middles released up to 0.8 s after the last exit, which executed up to 1.8 s after the median one. Middles reported one lossy link from the ninth slot on, so it was probably one exit on a starved host. Among 240 volunteers there will always be one.
+
+| why it delayed everybody | change |
+|---|---|
+| A middle's allowance for a straggler started at its own execution, which for the third wave is the latest of all. | It also starts at a prevote quorum. |
+| A batch still waited for an exit whose link was cut. | It does not, and its probes there are judged later. A shorter allowance alone was simpler, but a recovered mix that is 0.3 s late then never returned. |
+| Builders waited for its hand-off. | An exit with only cut links is not in the plan. |
+
+These changes have tests in simulated time. **Their gain on separate machines is not measured**: a run costs a third of what I had left, and the hosts were unusually slow by then. Without the straggler I derive a commit at 3.6 s and a p99 of about 15.9 s.
+
+`promise-check.toml` ran at 3a379363 on 240 one-core machines, with `drain_s = 150`, and broke no rule. I lost its latencies: the copy of its results exceeded a size limit, and I had released the machines without checking it.
 
 ## After the changes: the design point at f898e06c
 
@@ -188,7 +230,9 @@ The first shard is 0.21 s earlier, and the commit 0.5 to 0.9 s. Part of that is 
 |---|---|---|---|
 | Design point | Every reply batch waits for the slowest exit. | Two slots of fourteen were 0.8 and 1.1 s late. | Not waiting costs that exit's 1.25% of the payments a slot, which a p99 cannot afford either. It needs a second exit that can answer. |
 | A million phones | The entry's uplink carries the block and then the frames. | It sends 87 to 94% of the time from 1.3 to 6.9 s. | Fewer bytes. Sending most spare shards last would save about 0.14 s (derived), but those also cover late relays. |
-| The same without AVX-512 | The second wave checks the block within its own 1.1 s of download. | 0.8 s from the last stripe to the execution | One wave for the exits and the entries doubles that time, and delays the first replies. |
+| The same without AVX-512 | Signatures take 0.77 s of a block's 1.3 s. | [Above](#machines-without-avx-512) | None for the signatures |
+| An entry on a starved host | Its frames wait for its own execution of the block, although they need only the header and the certificate. | First frames up to 2.4 s after the others' | Send the frames at the certificate. |
+| A restarted validator's memory | Probably the reserve for a block, on top of a heap that already holds a block's buffers | 1,041 MB, against 830 MB | Subtract those buffers. |
 | 240 validators on one machine with AVX2 | Signatures | 226 ms of about 520 ms a validator and block, by the profile | See below. |
 
 A signature needs 380 bits of scalar multiplication, which are now 45 additions. One sum of the keys over the whole block, with a random factor for each section, would need 39, and a single aggregate for the block 29
