@@ -27,7 +27,7 @@ Loopix's loops show that something drops, but not who. Miranda (Leibowitz et al.
 |---|---|---|
 | How phones get the links | In the header, as up to 8 bitmaps that each cut all links within them | The matrix has 1,600 B. Honest reporters agree, so one bitmap of 31 B covers all dropping exits. A healthy header is unchanged. |
 | How a path is drawn | Uniformly among the intact ones | Drawing the exit first lets it keep only its accomplices' links: both hops are then faulty in 10% of the packets and not 1.2%, with a tenth of the mixes. |
-| An entry's power | An eighth of the middles, and those that most entries report | Otherwise one entry sends all of its phones through one middle. My first version let 41 entries and one middle also select one exit, and so trace every packet; their middles must now keep half of the average number of exits. |
+| An entry's power | An eighth of the middles, and those that most entries report | Otherwise one entry sends all of its phones through one middle. My first version let 41 entries and one middle also select one exit, and so trace every packet; see [the bound](#a-bound-that-holds-for-any-reports). |
 | How 80 mixes learn quickly | 16 probes a slot, and follow-ups once anybody reports the hop | Testing every link would add a fifth to an exit's packets at the design point. |
 | Report after one loss | No, after two slots | Each change costs every phone a full beacon. |
 | Floods | Losses on a link at three-quarters of its quota do not count | Three entries of ten can overrun an honest exit's quota. |
@@ -82,6 +82,35 @@ A dropper that answers on its cut links, and drops everything once they return, 
 A phone that had lost three packets sent checks of its exit although the link was already cut, so the test of an unlinked mix failed in 3 of 10 runs. A cut of a lost
 packet's link now ends the checks: 32 of 32 runs pass.
 
+## A bound that holds for any reports
+
+The rules above bounded each party's power alone. Together, 41 entries could leave their phones one middle, which kept 40 exits, of which 37 were malicious: 79 of 240 validators
+traced 37 of 40 of those packets. Tracing needs a path, so the quantity to bound is the probability of a path. The figures are derived, for layers of 80.
+
+| option | greatest factor on a path | result |
+|---|---|---|
+| The remaining middles keep half of the average number of exits (`d8398ff9`) | 160, or more if other middles lower the average | Removed |
+| Each mix cuts at most a quarter of its links | 1.78 | A middle that reports all exits keeps 60 links that entries do not test, so one dropper or one unlinked middle stays in use for good. If entries tested them, 21 exits could frame a middle. |
+| Each entry keeps 9/16 of its paths | 1.78 | A quarter of both layers uses the whole budget, so one stray report leaves a dropper in use. |
+| **Each entry keeps half of its paths** | 2 | Chosen. The attack above traces at most 1.2%. |
+
+The directory applies the budget, so that the worst droppers are still cut when it is exceeded. The phone checks it again, since suspicion certificates and the weights of slow mixes change its
+paths after the directory has counted them. That check also closed two smaller leaks of a pinned exit. The exit could drop until only its accomplices had a link, and so select the middle.
+And one entry with 70 middles could remove all paths to it, and so have it replaced. A packet can now take a link that is already cut, and its loss must not end the checks of its exit.
+
+The price is that droppers on over half of the paths stay in use. That includes one middle and one exit in layers of three.
+
+Each change of the groups costs every phone a full header, and one middle could cause one in every block.
+
+| option | result |
+|---|---|
+| Accept reports only in every fourth block | Entries disregard a middle's links only once its report is in the directory, so they would blame it first. |
+| Change the groups in every fourth block, or when a majority newly reports a hop | The late reporters of a real dropper wait, as does every single bad link. |
+| A limit for each reporter | Faulty middles take turns. |
+| **One token bucket for the groups: a burst of 12, and then one change in 4 blocks** | Chosen. Without an attack nothing waits, and under one a cut waits up to three blocks. |
+
+The scenarios were not run again. The model applies both rules, and its tests pass unchanged.
+
 ## Dropping entries
 
 An entry can tell a validator's probe from a phone's packet, so no tally of probes stops a malicious one, and an exclusion would move phones. One that is merely broken
@@ -97,7 +126,6 @@ It now also leaves after three in 30 slots, which takes 6 and about 15 (derived)
 
 - Entries disregard the links in a middle's report, while phones avoid only those in the header. A review by a language model found that 8, 16 and 27 middles which each report 40 random exits leave
   0.6%, 5.3% and 12.5% of the paths reported, uncut and untested. If entries tested those too, the same mixes could crowd out an honest middle's report and have it removed.
-- Reports have no rate limit, so one faulty middle can cost every phone a full beacon in every slot.
 - An exit that discards only requests or hand-offs answers every probe. Only payments could show it, and they must not affect the routes.
 - A quarter of both layers at a loss of 20% needs 10 slots at 24 validators. At 240 it still loses about 1.2% in the twelfth and the fifteenth, so the model's test fails for that size.
 - `TestKnownIssueMinorityAndOneFailedPathExcludeAnHonestEntry` remains. It concerns the live set, which this rule does not touch.
@@ -110,4 +138,6 @@ It now also leaves after three in 30 slots, which takes 6 and about 15 (derived)
 | `TestEarlyBundlesCannotEndTheWaitForHonestOnes` | Nine faulty exits may no longer make entries name middles. The bound of three named middles is gone, since an entry now names all nine faulty ones. |
 | `TestDroppersStayWithinAThirdOfAShrunkLayer` | Gone with that bound. `TestEntriesCutOverAnEighthOfTheMiddlesOnlyAsAMajority` tests the new one. |
 | `TestTenthOfTheMixesDroppingPayloadIsReportedAfterTenSlots` | `...CostsNoPaymentAfterTenSlots`: no lost slot, in place of 35% |
-| Three known issues | Ordinary tests with the same limits. That of five dropping middles now runs the mixes' probes. |
+| `TestEntriesAndAMiddleCannotSelectOneExit` | A case of `TestEachEntryKeepsHalfOfItsPathsWhateverIsReported` |
+| `TestMostOfALayerCannotMoveAPhoneOffItsEntry` | Five dropping middles of six now lose two-thirds of the packets, and one of nine phone seeds moves its phone. So it is a known issue again, with 13 of 14, and `TestHalfOfALayerCannotMoveAPhoneOffItsEntry` tests the bound. |
+| Two known issues | Ordinary tests with the same limits |

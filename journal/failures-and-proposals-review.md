@@ -14,9 +14,9 @@ A *bug* needs only ordinary use or less than a third of the stake. A *limit* nee
 | 5 | One member's move could break every operator's `roster` and `restart` commands. | A test | An address must be valid UTF-8. |
 | 6 | With a third of the stake on standby, no staged upgrade could pass. | Reading | Validators check that the approvers vote, outside the chain. |
 | 7 | The page's token passed for `PUT /upgrade/approve`. | Reading | It is compared with the route's pattern. |
-| 8 | 18% of the stake could trace every packet of half of the phones. | A test of the directory | Reduced: the remaining middles must keep half of the average number of exits. |
+| 8 | 18% of the stake could trace every packet of half of the phones. | A test of the directory | Each entry [keeps half of its paths](cut-links.md#a-bound-that-holds-for-any-reports). |
 | 9 | Middles could drop packets on links that nobody probes. | A test of the directory | Open, as a known issue |
-| 10 | One middle could give every phone a full beacon in every slot. | Reading | Open: hop reports have no rate limit. |
+| 10 | One middle could give every phone a full beacon in every slot. | Reading | After a burst, the header's groups change in one block of four. |
 
 **1.** A received item had just gained the balance, to end a wrong answer. Its digest held no secret, every answer holds the tree's salt, and in a quiet block the payee's item is the sibling of the payer's.
 The accumulator beside it hides nothing if the payee's earlier entries are payouts, which can be guessed. The sent count had leaked in the same way before. A hash in a Merkle path discloses whatever its preimage lets one enumerate.
@@ -32,7 +32,7 @@ My first test passed without a fix, since a single query to an honest entry suff
 **5.** JSON replaces each invalid byte with three, so the commands read an address of over 255 B and refused the roster. That included the proposal to remove the member. Until moves, every address had come through JSON and a quorum.
 
 **8.** The bound on an entry's cuts did not apply to middles that most entries report. So 41 of 80 entries left their phones one middle, which left them one exit, and all probes were answered.
-They can still select the middle, and that one half of the exits. With 37 malicious exits, which makes just under a third of the stake, 37 of 40 of those packets are traced (derived).
+After the first fix they could still select the middle, and that one half of the exits. With 37 malicious exits, which makes just under a third of the stake, 37 of 40 of those packets were traced (derived).
 
 **9.** Entries skipped the links that a middle had *reported*, and phones avoided only those that fitted the header's eight groups. With 8, 16 and 27 middles that each report 40 random exits, 0.6%, 5.3% and 12.5% of the paths in use were in the first set and not in the second.
 

@@ -18,9 +18,11 @@ const (
 	// maxCutGroups and maxHeaderBitmapBytes keep a BlockProof within the frame of a handshake. The bytes include those of
 	// the live set and of the certificate's signers.
 	maxCutGroups, maxHeaderBitmapBytes = 12, 320
-	// An entry can cut its links to one in entryAllowanceDivisor middles alone. Without that bound it could send all of its
-	// phones' packets through one middle.
+	// An entry can cut its links to one in entryAllowanceDivisor middles, and to those that most entries report.
 	entryAllowanceDivisor = 8
+	// A change of the cut links costs every phone a full header. So each adds cutChangeBlocks to Directory.CutDebt, each block
+	// subtracts one, and none is made above maxCutDebt. That allows a burst of 12 changes, and then one in 4 blocks.
+	cutChangeBlocks, maxCutDebt = 4, 33
 )
 
 // HopReport is the set of next hops to which Signers lose packets. It is in Actions.HopReports, and has the encoding of a
@@ -56,6 +58,14 @@ func (c CutLinks) ListCutPeers(id ValidatorID) (peers Bitmap) {
 		}
 	}
 	return peers
+}
+
+// listMembers returns the union of the groups.
+func (c CutLinks) listMembers() (members Bitmap) {
+	for group := range c.All() {
+		members = members.Union(group)
+	}
+	return members
 }
 
 // appendWithSection appends live, after section unless that is empty. The section follows the bytes 1, 0, which are no
@@ -122,26 +132,43 @@ func (d *Directory) applyHopReports(scheme Scheme, chainID Hash, height uint64, 
 	return lossyHops, nil
 }
 
-func encodeLossyHops(lossyHops []Bitmap) []byte {
-	if len(lossyHops) == 0 {
-		return nil
+// appendLiveAndCuts appends Live, LossyHops, CutLinks and CutDebt.
+func (d *Directory) appendLiveAndCuts(buffer []byte) []byte {
+	var section []byte
+	if len(d.LossyHops) > 0 || d.CutLinks != "" || d.CutDebt > 0 {
+		section = append(wire.AppendSized(wire.AppendList(nil, d.LossyHops), []byte(d.CutLinks)), d.CutDebt)
 	}
-	return wire.AppendList(nil, lossyHops)
+	return appendWithSection(buffer, d.Live, section)
 }
 
-// readLiveAndLossyHops reads those fields of d, and derives its CutLinks.
-func (d *Directory) readLiveAndLossyHops(reader *wire.Reader) {
+// readLiveAndCuts reads what appendLiveAndCuts appends.
+func (d *Directory) readLiveAndCuts(reader *wire.Reader) {
 	var section []byte
-	if d.Live, section = readWithSection(reader, MaxValidators*(len(d.Live)+2)+2); section == nil || reader.Err() != nil {
+	if d.Live, section = readWithSection(reader, MaxValidators*(len(d.Live)+2)+maxHeaderBitmapBytes+5); section == nil || reader.Err() != nil {
 		return
 	}
-	var err error
-	d.LossyHops, err = wire.Decode(section, func(reader *wire.Reader) []Bitmap { return wire.ReadList(reader, MaxValidators, ReadBitmap) })
+	_, err := wire.Decode(section, func(reader *wire.Reader) *Directory {
+		d.LossyHops = wire.ReadList(reader, MaxValidators, ReadBitmap)
+		d.CutLinks, d.CutDebt = CutLinks(reader.Sized(maxHeaderBitmapBytes)), reader.Uint8()
+		return d
+	})
 	if err != nil {
-		reader.Fail("lossy hops: %v", err)
-		return
+		reader.Fail("cut links: %v", err)
 	}
-	d.CutLinks = d.computeCutLinks()
+}
+
+// DeriveCutLinks returns the CutLinks and the CutDebt of d, whose other fields are those of the block after previous.
+func (d *Directory) DeriveCutLinks(previous *Directory) (cutLinks CutLinks, debt uint8) {
+	cutLinks, debt = previous.CutLinks, max(previous.CutDebt, 1)-1
+	if d.Live != previous.Live || d.Roster != previous.Roster { // Phones get a full header anyway.
+		return d.computeCutLinks(), debt
+	}
+	if debt <= maxCutDebt && (previous.CutDebt > maxCutDebt || !slices.Equal(d.LossyHops, previous.LossyHops)) {
+		if cutLinks = d.computeCutLinks(); cutLinks != previous.CutLinks {
+			debt += cutChangeBlocks
+		}
+	}
+	return cutLinks, debt
 }
 
 // CountHopReporters returns the number of mixes in use that report each next hop.
@@ -154,32 +181,41 @@ func (d *Directory) CountHopReporters() (counts ValidatorTable[int]) {
 	return counts
 }
 
-// listAcceptedHops returns, by reporter, the reported next hops that are in use. Beyond its allowance, an entry's report
-// counts only for the middles that most entries report, and only if its other middles have not selected a few exits.
+// listAcceptedHops returns, by reporter, the reported next hops whose links may be cut.
+//
+// Invariant: whatever the reports are, each entry keeps at least half of its paths. Phones draw uniformly among those, so cuts
+// at most double the probability of any set of paths. The hops with the most reporters are accepted first.
 func (d *Directory) listAcceptedHops() []Bitmap {
 	roster, counts := d.Roster, d.CountHopReporters()
 	mixes := roster.SelectMixes(d.Live).Intersect(roster.Occupied())
 	entries, middles := mixes.Intersect(roster.GetLayerSet(LayerEntry)), mixes.Intersect(roster.GetLayerSet(LayerMiddle))
-	accepted := make([]Bitmap, len(roster.Members))
-	for id := range mixes.All() {
-		accepted[id] = roster.SelectNextHops(id, d.GetLossyHops(id).Intersect(mixes))
-	}
 	exitCount := mixes.Intersect(roster.GetLayerSet(LayerExit)).Count()
-	countPaths := func(through Bitmap) (pathCount int) {
-		for id := range through.All() {
-			pathCount += exitCount - accepted[id].Count()
-		}
-		return pathCount
+	accepted, ranked := make([]Bitmap, len(roster.Members)), make([][]ValidatorID, len(roster.Members))
+	for id := range mixes.All() {
+		hops := roster.SelectNextHops(id, d.GetLossyHops(id).Intersect(mixes))
+		ranked[id] = slices.SortedStableFunc(hops.All(), func(a, b ValidatorID) int { return *counts.Get(b) - *counts.Get(a) })
 	}
-	allowance, totalPathCount := max(middles.Count()/entryAllowanceDivisor, 1), countPaths(middles)
-	for id := range entries.All() {
-		hops := slices.SortedStableFunc(accepted[id].All(), func(a, b ValidatorID) int { return *counts.Get(b) - *counts.Get(a) })
-		// The remaining middles must have half as many links to exits as the average one.
-		if remaining := middles.Subtract(accepted[id]); 2*countPaths(remaining)*middles.Count() >= totalPathCount*remaining.Count() {
-			hops = slices.DeleteFunc(hops, func(hop ValidatorID) bool { return 2**counts.Get(hop) > entries.Count() })
+	// pathBudget is the number of paths that an entry can still lose. The middles spend it in turns, so that long reports
+	// cannot displace short ones.
+	pathBudget := middles.Count() * exitCount / 2
+	for rank := range exitCount {
+		for id := range middles.All() {
+			if rank < len(ranked[id]) && pathBudget > 0 {
+				accepted[id].Set(ranked[id][rank])
+				pathBudget--
+			}
 		}
-		for _, hop := range hops[min(allowance, len(hops)):] {
-			accepted[id].Clear(hop)
+	}
+	for id := range entries.All() {
+		entryBudget, allowance := pathBudget, max(middles.Count()/entryAllowanceDivisor, 1)
+		for _, middle := range ranked[id] {
+			if 2**counts.Get(middle) <= entries.Count() {
+				allowance--
+			}
+			if pathCount := exitCount - accepted[middle].Count(); allowance >= 0 && pathCount <= entryBudget {
+				accepted[id].Set(middle)
+				entryBudget -= pathCount
+			}
 		}
 	}
 	return accepted
@@ -262,10 +298,7 @@ func (v *View) ListLinkedExits(middles Bitmap) (linked Bitmap) {
 	if middles == (Bitmap{}) {
 		return Bitmap{}
 	}
-	var grouped Bitmap
-	for group := range v.CutLinks.All() {
-		grouped = grouped.Union(group)
-	}
+	grouped := v.CutLinks.listMembers()
 	linked = v.ListMixes().Intersect(v.Roster.GetLayerSet(LayerExit))
 	for exit := range linked.Intersect(grouped).All() {
 		if middles.Subtract(v.CutLinks.ListCutPeers(exit)) == (Bitmap{}) {
@@ -273,6 +306,26 @@ func (v *View) ListLinkedExits(middles Bitmap) (linked Bitmap) {
 		}
 	}
 	return linked
+}
+
+// HasHalfOfPaths reports whether the paths from middles to exits without a cut link have at least half of the probability
+// that DrawMix gives to all paths to those exits. It is false if there is none.
+func (v *View) HasHalfOfPaths(middles, exits Bitmap) bool {
+	mixes, slow, grouped := v.ListMixes(), v.Roster.GetSlowSet(), v.CutLinks.listMembers()
+	middleWeight, exitWeight := v.Roster.computeSlowWeight(LayerMiddle, mixes), v.Roster.computeSlowWeight(LayerExit, mixes)
+	sumWeights := func(set Bitmap, slowWeight float64) float64 {
+		return float64(set.Subtract(slow).Count()) + slowWeight*float64(set.Intersect(slow).Count())
+	}
+	intactWeight := sumWeights(middles.Subtract(grouped), middleWeight) * sumWeights(exits, exitWeight)
+	for middle := range middles.Intersect(grouped).All() {
+		weight := sumWeights(exits.Subtract(v.CutLinks.ListCutPeers(middle)), exitWeight)
+		if slow.Has(middle) {
+			weight *= middleWeight
+		}
+		intactWeight += weight
+	}
+	totalWeight := sumWeights(mixes.Intersect(v.Roster.GetLayerSet(LayerMiddle)), middleWeight) * sumWeights(exits, exitWeight)
+	return intactWeight > 0 && 2*intactWeight >= totalWeight
 }
 
 // ListLinkedMiddles returns the middles in use that entry has a link to.

@@ -79,7 +79,7 @@ func TestInvalidHopReportsAreRefused(t *testing.T) {
 func TestEntriesCutOverAnEighthOfTheMiddlesOnlyAsAMajority(t *testing.T) {
 	network := chaintest.NewNetwork(t, 48, chain.GetDefaultParameters(""))
 	entries, middles := network.Directory.Roster.Layer(chain.LayerEntry), network.Directory.Roster.Layer(chain.LayerMiddle)
-	for _, step := range []struct{ reporterCount, expectedCount int }{{1, 2}, {8, 2}, {9, 15}} {
+	for _, step := range []struct{ reporterCount, expectedCount int }{{1, 2}, {8, 2}, {9, 8}} {
 		commitHopReports(t, network, entries[:step.reporterCount], middles[1:]...)
 		reporterCount, otherCount := len(listCutHops(network.Directory, entries[0])), len(listCutHops(network.Directory, entries[15]))
 		if reporterCount != step.expectedCount || otherCount != 0 {
@@ -89,17 +89,115 @@ func TestEntriesCutOverAnEighthOfTheMiddlesOnlyAsAMajority(t *testing.T) {
 	}
 }
 
-// Most entries keep one middle, which reports ever more exits.
-func TestEntriesAndAMiddleCannotSelectOneExit(t *testing.T) {
-	network := chaintest.NewNetwork(t, 48, chain.GetDefaultParameters(""))
-	roster := network.Directory.Roster
-	entries, middles, exits := roster.Layer(chain.LayerEntry), roster.Layer(chain.LayerMiddle), roster.Layer(chain.LayerExit)
-	commitHopReports(t, network, entries[:9], middles[1:]...)
-	for _, step := range []struct{ reportedExitCount, expectedCount int }{{8, 15}, {9, 2}, {15, 2}} {
-		commitHopReports(t, network, middles[:1], exits[:step.reportedExitCount]...)
-		if count := len(listCutHops(network.Directory, entries[0])); count != step.expectedCount {
-			t.Errorf("with %d reported exits, an entry has %d cut links, expected %d", step.reportedExitCount, count, step.expectedCount)
+// buildReportedView returns the view after the reports that getReport gives each member. They need no signatures.
+func buildReportedView(network *chaintest.Network, getReport func(id chain.ValidatorID) []chain.ValidatorID) chain.View {
+	directory := *network.Directory
+	directory.LossyHops = nil
+	for id := range directory.Roster.Occupied().All() {
+		directory.LossyHops = append(directory.LossyHops, chaintest.NewBitmap(getReport(id)...))
+	}
+	directory.CutLinks, _ = directory.DeriveCutLinks(network.Directory)
+	return directory.GetView()
+}
+
+// countFewestPaths returns the number of paths without a cut link of the entry that has the fewest.
+func countFewestPaths(view chain.View) int {
+	exits := view.Roster.GetLayerSet(chain.LayerExit)
+	var pathCounts []int
+	for _, entry := range view.Roster.Layer(chain.LayerEntry) {
+		pathCount := 0
+		for middle := range view.ListLinkedMiddles(entry).All() {
+			pathCount += exits.Subtract(view.CutLinks.ListCutPeers(middle)).Count()
 		}
+		pathCounts = append(pathCounts, pathCount)
+	}
+	return slices.Min(pathCounts)
+}
+
+// Any member can sign any report here, since faulty next hops can make an honest one report them.
+func TestEachEntryKeepsHalfOfItsPathsWhateverIsReported(t *testing.T) {
+	for _, validatorCount := range []int{3, 5, 7, 9, 16, 24, 240} {
+		network, random := chaintest.NewNetwork(t, validatorCount, chain.GetDefaultParameters("")), rand.New(rand.NewPCG(1, 2))
+		roster := network.Directory.Roster
+		entries, middles, exits := roster.Layer(chain.LayerEntry), roster.Layer(chain.LayerMiddle), roster.Layer(chain.LayerExit)
+		expectHalfOfPaths := func(name string, getReport func(chain.ValidatorID) []chain.ValidatorID) {
+			if count, total := countFewestPaths(buildReportedView(network, getReport)), len(middles)*len(exits); 2*count < total {
+				t.Errorf("%d validators, %s: an entry keeps %d of %d paths, expected at least half", validatorCount, name, count, total)
+			}
+		}
+		for _, keptCount := range []int{1, len(exits) / 2, len(exits)} {
+			expectHalfOfPaths(fmt.Sprintf("most entries keep one middle, which keeps %d exits", keptCount), func(id chain.ValidatorID) []chain.ValidatorID {
+				if id == middles[0] {
+					return exits[keptCount:]
+				} else if slices.Contains(entries[:len(entries)/2+1], id) {
+					return middles[1:]
+				}
+				return nil
+			})
+		}
+		// Each layer has up to four factions, whose members report the same hops.
+		for trial := range 40 {
+			var reports [4][]chain.ValidatorID
+			for faction := range reports {
+				shares := [chain.LayerCount]float64{0, random.Float64() * 1.2, random.Float64() * 1.2}
+				for id := range roster.Occupied().All() {
+					if random.Float64() < shares[roster.Members[id].Layer-1] {
+						reports[faction] = append(reports[faction], id)
+					}
+				}
+			}
+			expectHalfOfPaths(fmt.Sprint("trial ", trial), func(chain.ValidatorID) []chain.ValidatorID { return reports[random.IntN(1+trial%len(reports))] })
+		}
+	}
+}
+
+// The faulty middles report every exit, which exceeds the budget. The honest ones report one dropper.
+func TestLongReportsCannotDisplaceShortOnes(t *testing.T) {
+	network := chaintest.NewNetwork(t, 48, chain.GetDefaultParameters(""))
+	middles, exits := network.Directory.Roster.Layer(chain.LayerMiddle), network.Directory.Roster.Layer(chain.LayerExit)
+	view := buildReportedView(network, func(id chain.ValidatorID) []chain.ValidatorID {
+		if id == middles[15] {
+			return exits[15:]
+		}
+		return exits
+	})
+	if linked := view.ListLinkedExits(chaintest.NewBitmap(middles...)); linked.Has(exits[15]) {
+		t.Errorf("exit %d has a link, although every middle reports it", exits[15])
+	}
+}
+
+// Middle 1 changes its report in every block. Middle 4 reports exit 8 from block 60 on.
+func TestCutLinksChangeInOneOfFourBlocksAfterABurst(t *testing.T) {
+	const blockCount, burstCount, reportBlock = 80, 12, 60
+	network, changeCount := chaintest.NewNetwork(t, 9, chain.GetDefaultParameters("")), 0
+	for block := range blockCount {
+		previous := network.Directory
+		actions := chain.Actions{HopReports: []chain.HopReport{network.ReportHops(t, 1, chaintest.NewBitmap(chain.ValidatorID(2+block%3*3)))}}
+		if block == reportBlock {
+			actions.HopReports = append(actions.HopReports, network.ReportHops(t, 4, chaintest.NewBitmap(8)))
+		}
+		if network.Commit(t, actions); network.Directory.CutLinks != previous.CutLinks {
+			changeCount++
+		} else if block < burstCount {
+			t.Errorf("block %d of the burst leaves the cut links unchanged", block)
+		}
+		decoded, err := wire.Decode(network.Directory.Append(nil), network.Genesis.ReadDirectory)
+		if err != nil || decoded.CutLinks != network.Directory.CutLinks || decoded.CutDebt != network.Directory.CutDebt {
+			t.Fatalf("the directory of block %d decodes with error %v or differs", block, err)
+		}
+		if block >= reportBlock+3 && len(listCutHops(network.Directory, 4)) == 0 {
+			t.Errorf("the report of block %d has cut no link in block %d", reportBlock, block)
+		}
+	}
+	if limit := burstCount + (blockCount-burstCount)/4; changeCount > limit {
+		t.Errorf("the cut links changed in %d of %d blocks, expected at most %d", changeCount, blockCount, limit)
+	}
+	commitHopReports(t, network, []chain.ValidatorID{1, 4})
+	for range 3 {
+		network.Commit(t, chain.Actions{})
+	}
+	if network.Directory.CutLinks != "" {
+		t.Error("links are still cut three blocks after the empty reports")
 	}
 }
 

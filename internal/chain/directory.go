@@ -52,9 +52,11 @@ func (t MixKeyTable) replaceKey(id ValidatorID, key Key) MixKeyTable {
 type Directory struct {
 	Roster *Roster
 	Live   Bitmap
-	// LossyHops holds each member's latest HopReport, without trailing empty ones. CutLinks follows from it.
+	// LossyHops holds each member's latest HopReport, without trailing empty ones. CutLinks follows from it, later
+	// if CutDebt limits the rate of its changes.
 	LossyHops []Bitmap
 	CutLinks  CutLinks
+	CutDebt   uint8
 	// Active is in use, Next follows it, and Pending collects announcements. A validator that
 	// announces nothing keeps its previous key.
 	Active, Next, Pending MixKeyTable
@@ -65,7 +67,7 @@ type Directory struct {
 
 // Append appends the binary form.
 func (d *Directory) Append(buffer []byte) []byte {
-	buffer = d.appendTables(appendWithSection(d.Roster.Append(buffer), d.Live, encodeLossyHops(d.LossyHops)))
+	buffer = d.appendTables(d.appendLiveAndCuts(d.Roster.Append(buffer)))
 	if d.Roster.Format >= Format5 {
 		buffer = d.Governance.Append(buffer)
 	}
@@ -80,7 +82,7 @@ func (d *Directory) appendTables(buffer []byte) []byte {
 // ReadDirectory reads a Directory of the network of g.
 func (g *Genesis) ReadDirectory(reader *wire.Reader) *Directory {
 	d := &Directory{Roster: g.ReadRoster(reader)}
-	d.readLiveAndLossyHops(reader)
+	d.readLiveAndCuts(reader)
 	d.Active, d.Next, d.Pending = ReadMixKeyTable(reader), ReadMixKeyTable(reader), ReadMixKeyTable(reader)
 	d.Announced, d.Equivocators = ReadBitmap(reader), ReadBitmap(reader)
 	if d.Roster != nil && d.Roster.Format >= Format5 {
@@ -92,7 +94,7 @@ func (g *Genesis) ReadDirectory(reader *wire.Reader) *Directory {
 // Hash returns the value of HeaderExtension.DirectoryHash.
 func (d *Directory) Hash() Hash {
 	rosterHash := d.Roster.hash
-	content := d.appendTables(appendWithSection(rosterHash[:], d.Live, encodeLossyHops(d.LossyHops)))
+	content := d.appendTables(d.appendLiveAndCuts(rosterHash[:]))
 	if d.Roster.Format >= Format5 {
 		content = d.Governance.appendSummary(content)
 	}
@@ -158,9 +160,7 @@ func (d *Directory) Apply(scheme Scheme, genesis *Genesis, height uint64, round 
 		}
 		next.replaceRoster(roster)
 	}
-	if len(actions.HopReports) > 0 || next.Live != d.Live || next.Roster != d.Roster {
-		next.CutLinks = next.computeCutLinks()
-	}
+	next.CutLinks, next.CutDebt = next.DeriveCutLinks(d)
 	if next.Roster.Format >= Format5 {
 		next.finishBlock()
 	} else {

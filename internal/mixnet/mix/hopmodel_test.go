@@ -6,7 +6,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/chain/chaintest"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
@@ -17,7 +16,6 @@ var modelValidatorCount = flag.Int("model-validators", 24, "the roster size of t
 // hopModel runs the production plans, scores and cut links with seeded draws, and without onions and signatures.
 type hopModel struct {
 	t       *testing.T
-	genesis *chain.Genesis
 	state   ChainState
 	probers []*prober
 	random  *route.Source
@@ -29,7 +27,7 @@ type hopModel struct {
 }
 
 func newHopModel(t *testing.T, network *chaintest.Network, seed byte) *hopModel {
-	m := &hopModel{t: t, genesis: network.Genesis, random: route.NewSeededSource([32]byte{seed}), slot: 1000}
+	m := &hopModel{t: t, random: route.NewSeededSource([32]byte{seed}), slot: 1000}
 	m.state.Directory, m.getLoss = network.Directory, dropAt(0)
 	limits := computeQuotas(network.Directory, 20e6)
 	for id := range network.Directory.Live.All() {
@@ -77,10 +75,8 @@ func (m *hopModel) runSlots(count int) {
 			m.maxProbeCount = max(m.maxProbeCount, len(r.pending))
 			next.LossyHops[r.state.Self] = r.hops.lossyHops
 		}
-		var err error
-		if m.state.Directory, err = wire.Decode(next.Append(nil), m.genesis.ReadDirectory); err != nil {
-			m.t.Fatal(err)
-		}
+		next.CutLinks, next.CutDebt = next.DeriveCutLinks(previous)
+		m.state.Directory = &next
 		for _, r := range m.probers {
 			r.state.Directory, r.currentSlot, r.slots = m.state.Directory, m.slot, map[uint64]*slotState{m.slot: {}}
 			for _, p := range r.pending {

@@ -8,15 +8,26 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/chain/chaintest"
 	"github.com/bilvana/mixledger/internal/crypto/token"
+	"github.com/bilvana/mixledger/internal/lab/knownissue"
+	"github.com/bilvana/mixledger/internal/lab/phonenet"
 	"github.com/bilvana/mixledger/internal/transport/phonelink"
 )
 
-// Five of six middles are less than a third of the 16 validators.
-func TestMostOfALayerCannotMoveAPhoneOffItsEntry(t *testing.T) {
+func TestHalfOfALayerCannotMoveAPhoneOffItsEntry(t *testing.T) {
 	runWithFaultyThird(t, func(n *testNetwork) {
 		n.StartProbes()
-		n.dropPackets(4, 5, 6, 7, 8)
+		n.dropPackets(4, 5, 6)
 		n.Require(n.startSeededPhone(lossless, 0).watchAvoidance(maxCensoredSlots, func(int) {}))
+	})
+}
+
+// 13 of 14 middles are less than a third of the 40 validators. Six of them stay in use beside the honest one.
+func TestKnownIssueMostOfALayerMovesAPhoneOffItsEntry(t *testing.T) {
+	phonenet.RunLayers(t, [...]int{13, 14, 13}, useShortDelays, func(t *testing.T, network *phonenet.Network) {
+		n := &testNetwork{network, t, NewNetwork(network.Chain.Genesis, network.Chain.Scheme)}
+		n.StartProbes()
+		n.dropPackets(network.Chain.Directory.Roster.Layer(chain.LayerMiddle)[:13]...)
+		knownissue.ExpectFailure(t, n.startSeededPhone(lossless, 0).watchAvoidance(maxCensoredSlots, func(int) {}))
 	})
 }
 
@@ -69,6 +80,10 @@ func TestOnlyACutOfTheLostPacketsPathEndsTheChecksOfItsExit(t *testing.T) {
 		c.recordHeader(time.Now(), source, chain.Header{Height: 1, CutLinks: chain.CutLinks(chaintest.NewBitmap(group[:]...).Append(nil))})
 		if (source.unansweredHeaderCount == 0) != isOnPath {
 			t.Errorf("after a cut of link %v, unansweredHeaderCount is %d", group, source.unansweredHeaderCount)
+		}
+		c.replies.awaited[0].trace.wasCut = true
+		if c.awaitsReplyOnCutLink(chain.CutLinks(chaintest.NewBitmap(group[:]...).Append(nil))) {
+			t.Errorf("link %v ends the checks, although the packet was sent after its cut", group)
 		}
 	}
 }

@@ -145,14 +145,20 @@ func (c *Connection) recordHeader(now time.Time, source *session, header chain.H
 	}
 }
 
-// awaitsReplyOnCutLink reports whether a recent payload packet without a reply took one of cutLinks.
+// awaitsReplyOnCutLink reports whether a recent payload packet without a reply took one of cutLinks. One whose link was
+// already cut does not count, since the next packet can take it again.
 func (c *Connection) awaitsReplyOnCutLink(cutLinks chain.CutLinks) bool {
+	return slices.ContainsFunc(c.replies.awaited, func(awaited awaitedReply) bool {
+		return !awaited.isAnswered && !awaited.trace.wasCut && hasCutLink(cutLinks, awaited.session.entry, awaited.trace.mixes)
+	})
+}
+
+// hasCutLink reports whether the path from entry through mixes has one of cutLinks.
+func hasCutLink(cutLinks chain.CutLinks, entry chain.ValidatorID, mixes chain.Bitmap) bool {
+	mixes.Set(entry)
 	for group := range cutLinks.All() {
-		for _, awaited := range c.replies.awaited {
-			path := awaited.trace.mixes
-			if path.Set(awaited.session.entry); !awaited.isAnswered && group.Intersect(path).Count() >= 2 {
-				return true
-			}
+		if group.Intersect(mixes).Count() >= 2 {
+			return true
 		}
 	}
 	return false

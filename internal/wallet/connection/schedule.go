@@ -230,6 +230,7 @@ func (c *Connection) sendPayload(now time.Time, packet *payloadPacket) {
 			}
 			trace.mixes.Set(chain.ValidatorID(path.Route.Middle.Node))
 			trace.mixes.Set(chain.ValidatorID(path.Route.Exit.Node))
+			trace.wasCut = hasCutLink(built.inputs.cutLinks, built.inputs.entry, trace.mixes)
 		}
 		packet.frame = c.sendOnion(now, sent, deadline)
 	}

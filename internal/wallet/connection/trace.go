@@ -36,6 +36,7 @@ type packetTrace struct {
 	slot    uint64
 	session *session
 	mixes   chain.Bitmap
+	wasCut  bool // a link of its path was cut when it was drawn
 
 	isRequestLate, hasFrame, lacksBlock, isForwarded, isAnswered, isUnproven, hasExcludedMix bool
 }

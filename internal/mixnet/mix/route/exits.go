@@ -52,18 +52,26 @@ func (s *ExitSelector) SelectExit(view *chain.View, random *rand.Rand) chain.Val
 }
 
 // SelectPath returns the middle and the exit of a packet from entry. The pair is uniform among those without a cut link, or
-// among all if there is none. An exit that is kept stays while it has such a path.
+// among all if those are under half, so no cuts make a path over twice as likely. The directory keeps half of the paths, but
+// view can lack further mixes, and a kept exit could drop packets until only its accomplices have a link to it.
+//
+// An exit that is kept stays while any middle has a link to it, so faulty ones cannot replace it.
 func (s *ExitSelector) SelectPath(view *chain.View, entry chain.ValidatorID, random *rand.Rand) (middle, exit chain.ValidatorID) {
-	var middles, exits chain.Bitmap
-	if view.CutLinks != "" {
-		middles = view.ListLinkedMiddles(entry)
-		exits = view.ListLinkedExits(middles)
+	if view.CutLinks == "" {
+		return view.DrawMix(chain.LayerMiddle, random), s.SelectExit(view, random)
 	}
-	if exits == (chain.Bitmap{}) {
+	mixes, middles := view.ListMixes(), view.ListLinkedMiddles(entry)
+	exits := mixes.Intersect(view.Roster.GetLayerSet(chain.LayerExit))
+	isKept := s.hasExit && new(view.ListLinkedExits(mixes.Intersect(view.Roster.GetLayerSet(chain.LayerMiddle)))).Has(s.exit)
+	if isKept {
+		exits = chain.Bitmap{}
+		exits.Set(s.exit)
+	}
+	if !view.HasHalfOfPaths(middles, exits) {
 		return view.DrawMix(chain.LayerMiddle, random), s.SelectExit(view, random)
 	}
 	// To keep a fresh exit and draw only the middle again would let an exit that cuts most of its links select the middle.
-	for isKept := s.hasExit && exits.Has(s.exit); ; {
+	for {
 		s.hasExit = isKept
 		middle, exit = view.DrawMix(chain.LayerMiddle, random), s.SelectExit(view, random)
 		if cutPeers := view.CutLinks.ListCutPeers(middle); middles.Has(middle) && !cutPeers.Has(exit) {
