@@ -18,6 +18,7 @@ type handoffSender struct {
 	actions *mempool.PendingActions
 
 	hasSentCapacity bool
+	hasSentActions  bool
 	sentReport      *chain.Bitmap
 	sentHopReport   *chain.Bitmap
 	announcedDelay  time.Duration
@@ -42,14 +43,16 @@ func (s *handoffSender) advance() {
 	if s.plan != nil && s.plannedAt.IsZero() {
 		s.plannedAt = s.clock.now
 	}
+	// An excluded validator may be far from the proposer.
+	if s.plan != nil && !s.isRoutedExit() && !s.directory.Live.Has(s.self) {
+		s.sendActions()
+	}
 	// Only Advance hands off, so the caller can submit the latest transactions just before it.
 	if s.plan == nil || s.handoffs == nil && !s.clock.isDue(s.getDueTime()) {
 		return
 	}
 	if s.handoffs == nil {
-		if valid, found := s.actions.SelectValid(s.getActionVerifier()); found {
-			s.outbox.send(s.proposerID, PriorityVote, &protocol.Actions{Position: s.position, Actions: valid})
-		}
+		s.sendActions()
 		s.handoffs = s.mempool.CreateHandoffs(s.getMempoolContext(), s.plan)
 		for index, r := range s.plan.Ranges {
 			s.sendFragments(r.Builder, s.handoffs[index])
@@ -63,11 +66,22 @@ func (s *handoffSender) advance() {
 	s.resent = s.takenOver
 }
 
+// sendActions offers the pending actions to the proposer, once.
+func (s *handoffSender) sendActions() {
+	if s.hasSentActions {
+		return
+	}
+	s.hasSentActions = true
+	if valid, found := s.actions.SelectValid(s.getActionVerifier()); found {
+		s.outbox.send(s.proposerID, PriorityVote, &protocol.Actions{Position: s.position, Actions: valid})
+	}
+}
+
 // getDueTime lets a validator that is not a routed exit hand off early. It has no mix to drain, and no builder waits for it.
 func (s *handoffSender) getDueTime() time.Time {
 	if !s.isRoutedExit() {
-		// One that is excluded, or whose transactions a block has omitted, may be far from the builders.
-		if !s.directory.Live.Has(s.self) || s.mempool.Len() > 0 {
+		// One whose transactions a block has omitted may be far from the builders.
+		if s.mempool.Len() > 0 {
 			return s.plannedAt
 		}
 		return s.schedule.getSlotStart().Add(s.parameters.HandoffOffset / 2)
