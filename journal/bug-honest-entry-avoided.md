@@ -18,7 +18,7 @@ In 64 Poisson runs with four patterns of outages, 9 phones avoided their entry a
 | case | why | test |
 |---|---|---|
 | A Poisson phone that is offline half of the time loses most probes. | An entry can imitate a short outage when it sees a probe's pair. See the attempt below. | `connection.TestKnownIssueFrequentOutagesMoveAPoissonPhoneOffItsEntry` |
-| Most of a layer drops packets. | The phone sees the same as behind a faulty entry. See the proof below. Since closed outside the phone, by [cut links](cut-links.md). | `connection.TestMostOfALayerCannotMoveAPhoneOffItsEntry` |
+| Most of a layer drops packets. | The phone sees the same as behind a faulty entry. See the proof below. [Cut links](cut-links.md) have since closed it for up to half of the paths. | `connection.TestKnownIssueMostOfALayerMovesAPhoneOffItsEntry` |
 | A minority excludes an honest validator with the help of a failed path, a flood or delayed blocks. | Not attempted. A higher threshold only needs more failed paths, and would keep a mix that a third cannot reach. | `inprocess.TestKnownIssueMinorityAndOneFailedPathExcludeAnHonestEntry` |
 | A member that was readmitted with its first descriptor had no mix key for two rotations. | Closed: that descriptor is [now refused](bug-retired-vote-key.md), so its expected-failure test was removed. | `inprocess.TestRemovedValidatorErasesItsVoteKey` |
 

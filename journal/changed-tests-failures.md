@@ -18,7 +18,8 @@ It ran the doubtful ones with other schedules, and did not run the replacements 
 | `TestNewMemberDoesNotHelpToExcludeADelayedEntry` | It ignores a certificate of a slot before its fault. | The restart in its set-up can cause one, rightly. The fault and the other assertion are the same. |
 | `TestRemovalThatWasApprovedBeforeAHaltWaitsUntilTheHistoryIsRepaired` | The removal is approved just before the halt, and replaces no earlier change. | No approval is saved in a halt, and proposals do not replace each other. The damage and the limits are the same. |
 | `TestDistantSuspectIsAwaitedUpToTwiceTheRoundTripLimit` | A suspect at 1.08 s is now awaited, and one at 1.68 s is not. | That is the [fix](distant-members.md#pairs-and-the-distant-validators-own-transactions). The tests that bound one faulty mix's delay are unchanged. |
-| `TestMostOfALayerCannotMoveAPhoneOffItsEntry` | Emulated ARM omits it, and ran its predecessor. | It still runs natively and under the race detector. The other tests that emulation now omits are new. |
+| `TestKnownIssueMostOfALayerMovesAPhoneOffItsEntry` | It has 13 dropping middles of 14 in place of 5 of 6, and the mixes send probes. Emulated ARM omits it. | The [bound on cuts](cut-links.md#a-bound-that-holds-for-any-reports) leaves the bug open. With 5 of 6 only some phones move, so that schedule can assert neither result, and no test runs it. The other tests that emulation now omits are new. |
+| `TestHalfOfALayerCannotMoveAPhoneOffItsEntry`, and the tests of cut links in `chain` and `route` | They were added after f4987e04, and first required more: five dropping middles of six, and the avoidance of every cut link. | The same bound, which trades those for privacy. The README has the row. |
 
 The lone approver's test has one instant, at which the certificate precedes the next packets. With an approval at 2 or 6 s no phone lost a slot either (one run each). At 7.5, 9.5 and 0.5 s, 4 to 16 of 30 phones lost one slot, and
 none lost two (five runs each, with three exits). So a late approval costs what the exit's death would. The changelog had said that it costs nothing.
@@ -36,7 +37,6 @@ none lost two (five runs each, with three exits). So a late approval costs what 
 | tests | why |
 |---|---|
 | Known issues that became ordinary tests: the dropping mix, the mix without a link, two distant mixes, the death of a busy entry, the stale balance, the busy seller | Each has the same schedule and limit. |
-| `TestMostOfALayerCannotMoveAPhoneOffItsEntry` | The same, with the mixes' probes on, as in the product. The README's row also named 40% of two layers: with two droppers of five in each, the phone stayed too (three runs). |
 | `TestFloodOfOneHostDoesNotMakeAnEntryBusy` | The flood may count as 1 phone in place of 1,500, and includes a replayed valid handshake. |
 | `TestTransactionOfADistantValidatorReachesABlock` | Three blocks in place of eight, and a live validator too. |
 | `TestTenthOfTheMixesDroppingPayloadCostsNoPaymentAfterTenSlots` | No lost slot in place of 35%. |

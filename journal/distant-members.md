@@ -75,8 +75,8 @@ I had expected the exits to set the latency there. They answer before they check
 
 Two members that each stay in use can be up to 1.6 s apart. A live suspect that only answers late is now awaited up to that, and not 1 s. Its allowance is still at most 1 s, so a faulty mix gains nothing.
 
-A validator that is not an exit handed off at 0.45 s, whatever its distance, and no builder waits for it. It now hands off when the plan arrives, about 0.9 s sooner, if it is not live or a block has omitted its transactions.
-Doing that always would make every office command that arrives in those 0.9 s wait a slot. The plan leaves about 1.45 s before the builders close, so that is the longest round trip that works.
+A validator that is not an exit handed off at 0.45 s, whatever its distance, and no builder waits for it. It now hands off as soon as it has the plan and holds a transaction, up to 0.9 s sooner.
+A first version also sent an excluded validator's empty hand-off then, so a payment that arrived in those 0.9 s waited a slot. The plan leaves about 1.45 s before the builders close, so that is the longest round trip that works.
 
 ## Replaced tests
 

@@ -196,9 +196,9 @@ In every slot the middles released up to 0.8 s after the last exit, which execut
 | A batch still waited for an exit whose link was cut. | It does not, and its probes there are judged later. A shorter allowance alone was simpler, but a recovered mix that is 0.3 s late then never returned. |
 | Builders waited for its hand-off. | An exit with only cut links is not in the plan. |
 
-These changes have tests in simulated time. **Their gain on separate machines is not measured**: a run costs a third of what I had left, and the hosts were unusually slow by then. Without the straggler I derive a commit at 3.6 s and a p99 of about 15.9 s.
+These changes have tests in simulated time. **Their gain on separate machines is not measured**: a run needs 240 machines, and the hosts were unusually slow by then. Without the straggler I derive a commit at 3.6 s and a p99 of about 15.9 s.
 
-`promise-check.toml` ran at 3a379363 on 240 one-core machines, with `drain_s = 150`, and broke no rule. I lost its latencies: the copy of its results exceeded a size limit, and I had released the machines without checking it.
+`promise-check.toml` ran at 3a379363 on 240 one-core machines, with `drain_s = 150`, and broke no rule. I lost its latencies, because I released the machines without checking that the results had been copied.
 
 ## After the changes: the design point at f898e06c
 
