@@ -20,6 +20,7 @@ It ran the doubtful ones with other schedules, and did not run the replacements 
 | `TestDistantSuspectIsAwaitedUpToTwiceTheRoundTripLimit` | A suspect at 1.08 s is now awaited, and one at 1.68 s is not. | That is the [fix](distant-members.md#pairs-and-the-distant-validators-own-transactions). The tests that bound one faulty mix's delay are unchanged. |
 | `TestKnownIssueMostOfALayerMovesAPhoneOffItsEntry` | It has 13 dropping middles of 14 in place of 5 of 6, and the mixes send probes. Emulated ARM omits it. | The [bound on cuts](cut-links.md#a-bound-that-holds-for-any-reports) leaves the bug open. With 5 of 6 only some phones move, so that schedule can assert neither result, and no test runs it. The other tests that emulation now omits are new. |
 | `TestHalfOfALayerCannotMoveAPhoneOffItsEntry`, and the tests of cut links in `chain` and `route` | They were added after f4987e04, and first required more: five dropping middles of six, and the avoidance of every cut link. | The same bound, which trades those for privacy. The README has the row. |
+| Two steps of `.ci/run` | `go test -timeout` is 55 minutes in place of 30, as in the other long steps. | It only ends a hang. These tests run in simulated time, and keep their own limits. |
 
 The lone approver's test has one instant, at which the certificate precedes the next packets. With an approval at 2 or 6 s no phone lost a slot either (one run each). At 7.5, 9.5 and 0.5 s, 4 to 16 of 30 phones lost one slot, and
 none lost two (five runs each, with three exits). So a late approval costs what the exit's death would. The changelog had said that it costs nothing.
