@@ -49,3 +49,12 @@ none lost two (five runs each, with three exits). So a late approval costs what 
 | The other tests that change a roster | They use proposals, with the same faults and limits. Those that time the change within a slot approve one block earlier. |
 | The two tests of a repeated `roster submit` | Deleted with the command. |
 | `TestOverheadOfAThirdOfThePeersFitsASlowUplink` | Its request grew by 2 B with the heartbeat. |
+
+## Found by running everything together
+
+| failure | cause and change |
+|---|---|
+| `history.TestLargeNetwork` failed once on a busy machine. | The test network started a service before it registered it, and dropped its first survey if that came in between. All peers were then penalized, so none was asked to rebuild a piece. A sleep at that point gave the same request counts. The service is now registered first. No assertion changed. |
+| `TestExitThatIsNotInUseHandsOffInTime` failed in every run. | An excluded exit sent an empty hand-off as soon as the plan arrived. Now only its actions leave then. The test is unchanged. |
+
+Emulation omits `TestPhonesOfAnOverloadedEntryTakeTurns` and three of the four seeds of `TestRandomBalances`, which took 10 and 7 minutes there. They run natively and with the race detector.

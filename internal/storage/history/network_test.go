@@ -197,6 +197,7 @@ func (n *testNetwork) startValidator(v *testValidator) {
 	}
 	requireNoError(n.t, err)
 	service.SetTip(n.getHeight(), n.roster, v.member.VoteKey)
+	n.update(func() { v.service = service }) // Until then, sendMessage would drop the requests of the first survey.
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
 	if v.isPassive {
@@ -209,7 +210,6 @@ func (n *testNetwork) startValidator(v *testValidator) {
 		cancel()
 		group.Wait()
 	}
-	n.update(func() { v.service = service })
 }
 
 // stopValidator cuts the power.
