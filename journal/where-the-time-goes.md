@@ -11,10 +11,10 @@ On one machine, 240 validators wait for each other's cores, so it cannot show wh
 2. What limits a validator that has the whole load of a million phones: 12,500 packets a slot in its layer and blocks of 100,000 payments, on one core?
    A relay uploads one block whatever the number of validators, so 60 validators with 250,000 phones answer that at an eighth of the cost.
 3. Does the same hold with 240 validators, where each batch waits for the slowest of 80 mixes?
-
 4. Does a quarter of the million stay below 18.5 s when half of its machines lack AVX-512, once the second wave gets most of the block together with the exits?
    The machine at hand cannot hold 250,000 phones beside 60 validators.
 5. What do the loss of 60 validators in `national.toml`, and the faults of `promise-check.toml`, cost when each validator has its own core? A quarter comes first, and the full size only once that passes.
+6. Is a quarter of the million back below 18.5 s with the exits' longer lead, or was its 19.87 s a fault of the code?
 
 All machines were AMD EPYC virtual machines with AVX-512 IFMA, joined by tunnels, under the link emulator. Each table is one run whose record passed its
 check. Times are seconds from the slot boundary, and medians over the full blocks. The shares cover the time from the previous step's 90% to this
