@@ -15,6 +15,7 @@ On one machine, 240 validators wait for each other's cores, so it cannot show wh
    The machine at hand cannot hold 250,000 phones beside 60 validators.
 5. What do the loss of 60 validators in `national.toml`, and the faults of `promise-check.toml`, cost when each validator has its own core? A quarter comes first, and the full size only once that passes.
 6. Is a quarter of the million back below 18.5 s with the exits' longer lead, or was its 19.87 s a fault of the code?
+7. Does `national.toml` meet its targets once no batch waits for a cut link? Only 80 exits make it likely that one is late.
 
 All machines were AMD EPYC virtual machines with AVX-512 IFMA, joined by tunnels, under the link emulator. Each table is one run whose record passed its
 check. Times are seconds from the slot boundary, and medians over the full blocks. The shares cover the time from the previous step's 90% to this
