@@ -141,6 +141,8 @@ A run without that handicap, at af56e114, had a **p99 of 19.87 s**, where 1b8034
 - One entry of the 20 sent its first frames at 4.8 to 6.7 s in every full slot and its last ones at 10 to 14 s, and 3,100 packets of phones came late to one entry. It asked for no shard, so I suspect a starved host. That is not proven.
 - The exits' lead was only 0.3 s, and the first frames followed the commit by 0.2 to 0.3 s. So my claim that the exits lose nothing was wrong: they need about 0.8 s for the trees, the answers and the slowest among them. The last 1.5 s of the upload now go to the exits first, not the last second.
 
+With that lead, at df47b8b8 and on other machines, the **p99 was 17.76 s**, the p99.9 18.4 s, and 12 of 3.5 million packets were late. The commit was at 3.8 s, and the first frames followed within 0.1 s. The run with half of the machines handicapped was not repeated.
+
 I looked for a cheaper signature check again, and built none of these (all derived).
 
 | idea | saves, of 7.7 µs a signature with AVX2 | why not |
@@ -197,7 +199,27 @@ In every slot the middles released up to 0.8 s after the last exit, which execut
 | A batch still waited for an exit whose link was cut. | It does not, and its probes there are judged later. A shorter allowance alone was simpler, but a recovered mix that is 0.3 s late then never returned. |
 | Builders waited for its hand-off. | An exit with only cut links is not in the plan. |
 
-These changes have tests in simulated time. **Their gain on separate machines is not measured**: a run needs 240 machines, and the hosts were unusually slow by then. Without the straggler I derive a commit at 3.6 s and a p99 of about 15.9 s.
+A second run, at 99e4bca8 and on other machines, had no such exit: no link was reported. So it does not measure those changes, which have only tests in simulated time. It also had the exits' longer lead.
+
+| | target | measured |
+|---|---|---|
+| p99 of the 13 full slots before the failure | 16 s | 15.5 to 16.0 s in 11, and 16.3 and 16.7 s in two |
+| p99 around the failure | 29 s | 26.4 s |
+| p99 of the slots afterwards | 18 s | 16.1 to 17.3 s |
+| largest validator | 1 GB | 990 MB, after a restart |
+
+| step | half | 90% | last | layer | computing | sending | disk | waiting | for what |
+|---|---|---|---|---|---|---|---|---|---|
+| first shard | 1.31 | 1.38 | 1.41 | middles; exits | 12%; 18% | 33%; 61% | 0 | 65%; 38% | mix delays |
+| exits have the block | 2.56 | 2.61 | 4.15 | all | 20 to 39% | 84 to 90% | 0 | 10 to 16% | |
+| exits reply | 2.91 | 3.16 | 4.47 | exits | 64% | 89% | 1% | 9% | |
+| prevote quorum, from the first shard | 3.66 | 3.70 | 3.93 | all | 29 to 37% | 68 to 89% | 0 | 10 to 24% | the slower voters |
+| commit | 3.84 | 4.39 | 5.03 | entries | 29% | 41% | 2% | 42% | two links |
+| middles reply | 4.36 | 4.44 | 4.46 | middles | 38% | 59% | 1% | 26% | the exits' uplinks |
+| entries reply | 4.77 | 4.82 | 4.97 | entries | 24% | 82% | 1% | 12% | |
+| whole slot | | | | all | 15 to 17% | 35 to 37% | 0 | 58 to 61% | |
+
+The late last exits are presumably those with slow uplinks, which are paced and in reserve; no batch waited for them. The summary has no p99 for all payments before the failure, so I have only that of each slot.
 
 `promise-check.toml` ran at 3a379363 on 240 one-core machines, with `drain_s = 150`, and broke no rule. I lost its latencies, because I released the machines without checking that the results had been copied.
 
@@ -233,7 +255,7 @@ The first shard is 0.21 s earlier, and the commit 0.5 to 0.9 s. Part of that is 
 | A million phones | The entry's uplink carries the block and then the frames. | It sends 87 to 94% of the time from 1.3 to 6.9 s. | Fewer bytes. Sending most spare shards last would save about 0.14 s (derived), but those also cover late relays. |
 | The same without AVX-512 | Signatures take 0.77 s of a block's 1.3 s. | [Above](#machines-without-avx-512) | None for the signatures |
 | An entry on a starved host | Its frames wait for its own execution of the block, although they need only the header and the certificate. | First frames up to 2.4 s after the others' | Send the frames at the certificate. |
-| A restarted validator's memory | Probably the reserve for a block, on top of a heap that already holds a block's buffers | 1,041 MB, against 830 MB | Subtract those buffers. |
+| A restarted validator's memory | Probably the reserve for a block, on top of a heap that already holds a block's buffers | 990 and 1,041 MB, against 830 MB | Subtract those buffers. |
 | 240 validators on one machine with AVX2 | Signatures | 226 ms of about 520 ms a validator and block, by the profile | See below. |
 
 A signature needs 380 bits of scalar multiplication, which are now 45 additions. One sum of the keys over the whole block, with a random factor for each section, would need 39, and a single aggregate for the block 29
