@@ -74,3 +74,8 @@ With the share and the deferrals alone, all entries were excluded for a minute. 
 - Phones that move because their entry has failed all go to one backup if there is one cohort. Near the capacity that backup is overloaded until they return.
 - With too few cohorts for the uplink, the hand-off follows the last packets only over several slots. At 5 Mbit/s and eight cohorts, 1.6% of the packets missed it.
 - Middles and exits report only their uplinks. A run in which they are the limit was not made; a unit test covers the reports.
+
+## A slower cold start
+
+Three alternating runs of `entry-load.toml` on a quiet machine gave a p99 of 15.61, 15.54 and 15.56 s at f4987e04, and 15.52, 16.14 and 15.53 s at 6bfd8f01; the host withheld CPU time in the second. But in the later commit 3, 7 and 2 of the 50,000 phones
+were not ready 45 s after the start, and in the earlier one none. A short form of the scenario took 49 to 59 s in place of 39 to 40 s, and all of its phones became ready. The cause is not known. The slower search after a deferral is a guess that has not been tested.

@@ -97,3 +97,8 @@ These runs include the sweeps of [several-layers.md](several-layers.md). Each ha
 
 The targets of 29 and 19 s hold where one entry of four or five fails. They were missed at the first cut of the larger runs, which takes three of seven entries, so that the others go from 4,300 to 7,500 phones. The slots were lost to late frames and failovers, not to replies.
 No host was quiet: the virtual machine's CPUs waited for their host for longer than they ran. So I do not know how much of that miss is the product's, and a quiet run of `rolling-blackouts.toml` is the next step.
+
+## On a quiet machine
+
+Three later runs of `rolling-blackouts.toml` at 99e4bca8, on 22 cores of a quiet machine, had a p99 of 23.10, 23.35 and 23.13 s at the first cut, and 23.90, 23.72 and 23.72 s at the second. From the fourth slot after a cut it was at most 14.74 s.
+So the misses above came from the hosts' lack of CPU time. Every record passed its check.
