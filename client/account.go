@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/office/payout"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 )
 
 // Account identifies an account. Values are comparable, and the zero value is no account. In JSON it is a string
@@ -14,7 +14,7 @@ type Account struct{ indexPlusOne uint32 }
 // ParseAccount reads the number that people see, in any script. It returns ErrInvalidAccount if the check digits
 // do not match.
 func ParseAccount(text string) (Account, error) {
-	index, err := payout.ParseAccount(text)
+	index, err := identifier.ParseAccount(text)
 	if err != nil {
 		return Account{}, fmt.Errorf("%w: %w", ErrInvalidAccount, err)
 	}
@@ -53,7 +53,7 @@ func (a *Account) UnmarshalText(text []byte) (err error) {
 
 // DerivePayoutID returns Order.PayoutID for the approved payout with name, ignoring letter case and spacing.
 func DerivePayoutID(name string) []byte {
-	id := payout.DeriveID(name)
+	id := identifier.DerivePayoutID(name)
 	return id[:]
 }
 

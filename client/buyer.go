@@ -1,13 +1,12 @@
 package client
 
 import (
-	"bytes"
 	"encoding/hex"
 	"fmt"
 	"strings"
 
+	"github.com/bilvana/mixledger/client/orderbook"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 )
 
 // ErrUnreadableReply reports a reply to a query that the wallet cannot read, as after each rotation of its view key. It
@@ -36,7 +35,7 @@ func (c *Client) SignCode(order Order, saleID string) (Payment, error) {
 	}
 	w.mutex.Lock()
 	defer w.unlock()
-	existing, added, err := w.prepareAttempt(order, false)
+	existing, added, err := w.orders.prepareAttempt(order, false)
 	switch {
 	case err != nil:
 		return Payment{}, err
@@ -46,23 +45,23 @@ func (c *Client) SignCode(order Order, saleID string) (Payment, error) {
 		return Payment{}, ErrNotSynchronized
 	case added != nil:
 		added.IsCarried, added.SaleID = true, saleID
-		return w.commitAttempt(added)
+		return w.orders.commitAttempt(added)
 	}
-	if err := w.renewCode(existing); err != nil {
+	if err := w.orders.renewCode(existing); err != nil {
 		return Payment{}, err
 	}
 	if existing.NeedsCode() {
 		return Payment{}, ErrNotSynchronized
 	}
-	return w.takeSnapshot(existing), nil
+	return w.reporter.takeSnapshot(existing), nil
 }
 
 // renewCode signs and stores a new code if the order's last one is void, unless a proof must come first.
-func (w *wallet) renewCode(order *orderbook.Order) error {
+func (e *orderEntry) renewCode(order *orderbook.Order) error {
 	if order.NeedsCode() {
-		w.book.SignCode(order)
+		e.book.SignCode(order)
 	}
-	return w.commit()
+	return e.committer.commit()
 }
 
 // SignCancelCode is Cancel for a payment of one row on a phone without a connection. It returns a code for another
@@ -76,7 +75,7 @@ func (c *Client) SignCancelCode(key string) (code string, err error) {
 		if target.IsFinal() {
 			return ErrAlreadyFinal
 		}
-		_ = w.cancelOrder(target) // Fails only for a final order.
+		_ = w.orders.cancelOrder(target) // Fails only for a final order.
 		w.book.SignCode(target)
 		code = w.book.EncodeCancelCode(target)
 		return nil
@@ -91,34 +90,27 @@ func (c *Client) SignCancelCode(key string) (code string, err error) {
 
 // SignBalanceCode returns a balance query for another phone to carry. Only this account's key reads the reply.
 func (c *Client) SignBalanceCode() (string, error) {
-	return c.wallet.signQueryCode(c.wallet.newBalanceQuery)
+	return c.wallet.signQueryCode(c.wallet.planner.newBalanceQuery)
 }
 
 // SignHistoryCode is SignBalanceCode for the next page that the wallet lacks: of old outcomes, of the incoming
 // payments after RequestIncomingByCode, or of the latest list after ErrReadingHistory. It returns nothing if there is none.
 func (c *Client) SignHistoryCode() (string, error) {
-	return c.wallet.signQueryCode(func() *ledger.Query {
-		c.wallet.expireQueries()
-		query := c.wallet.findMostUrgentQuery(true, true, true).query
-		if query != nil && query.Kind == ledger.QueryArrivals { // Its carrier could read the answer.
-			return c.wallet.newQuery(ledger.QueryReceived, ledger.Checkpoint{})
-		}
-		return query
-	})
+	return c.wallet.signQueryCode(c.wallet.planner.planCodeQuery)
 }
 
 func (w *wallet) signQueryCode(getQuery func() *ledger.Query) (string, error) {
 	w.mutex.Lock()
 	defer w.unlock()
 	query := getQuery()
-	if w.failure != nil || query == nil {
-		return "", w.failure
+	if w.hasFailed() || query == nil {
+		return "", w.getFailure()
 	}
-	w.countQuery(query)
+	w.planner.countQuery(query)
 	if err := w.commit(); err != nil {
 		return "", err
 	}
-	return w.encodeRequestCode(BalanceCodePrefix, query.Sign(w.config.Network.genesis.ID(), w.key)), nil
+	return w.codes.encodeRequestCode(BalanceCodePrefix, w.planner.signQuery(query)), nil
 }
 
 // AcceptReceiptCode verifies Carried.ReceiptCode against genesis, without the network, and applies it. It
@@ -138,11 +130,11 @@ func (c *Client) AcceptReceiptCode(code string) (Payment, error) {
 	w.mutex.Lock()
 	defer w.unlock()
 	if isBalance {
-		return Payment{}, w.applyAndCommit(0, func() error { return w.applyBalanceReply(header, reader.Rest()) })
+		return Payment{}, w.answers.applyAndCommit(0, func() error { return w.answers.applyBalanceReply(header, reader.Rest()) })
 	}
 	transaction := ledger.Transaction(reader.Sized(orderbook.PacketCapacity))
 	contents, _ := transaction.Decode() // An invalid one matches nothing.
-	target := w.findCodePayment(transaction, &contents)
+	target := w.history.findCodePayment(transaction, &contents)
 	if contents.Account != w.book.Number || target == nil && contents.Kind != ledger.KindCancel {
 		return Payment{}, ErrUnknownPayment
 	}
@@ -154,8 +146,8 @@ func (c *Client) AcceptReceiptCode(code string) (Payment, error) {
 		return Payment{}, ErrNotSynchronized
 	}
 	confirmation.Proof.Height = header.proof.Header.Height
-	err = w.applyAndCommit(0, func() error {
-		_, _, err := w.applyConfirmation(0, header, confirmation)
+	err = w.answers.applyAndCommit(0, func() error {
+		_, _, err := w.answers.applyConfirmation(0, header, confirmation)
 		return err
 	})
 	switch isUnsettled := w.book.IsUnsettled(contents.Sequence); {
@@ -170,35 +162,8 @@ func (c *Client) AcceptReceiptCode(code string) (Payment, error) {
 	case target == nil:
 		return Payment{}, nil
 	}
-	if err := w.renewCode(target); err != nil {
+	if err := w.orders.renewCode(target); err != nil {
 		return Payment{}, err
 	}
-	return w.takeSnapshot(target), nil
-}
-
-// findCodePayment returns the order of which transaction is a code, or nil.
-func (w *wallet) findCodePayment(transaction ledger.Transaction, contents *ledger.UnsignedTransaction) *orderbook.Order {
-	id := transaction.ComputeID().String()
-	for _, order := range w.listOrders() {
-		hasOrderID := len(contents.Orders) == 1 && bytes.Equal(contents.Orders[0].ID[:], order.ID)
-		if order.CodeID == id || hasOrderID || len(order.Rows) == 1 && order.Rows[0].TransactionID == id {
-			return order
-		}
-	}
-	return nil
-}
-
-func (w *wallet) applyBalanceReply(header certifiedHeader, sealed []byte) error {
-	answer, err := w.openAnswer(0, sealed)
-	switch {
-	case err != nil:
-		return fmt.Errorf("%w: %w", ErrUnreadableReply, err)
-	case answer.Statement == nil && answer.Page != nil:
-		w.applyPage(0, answer.Page)
-		return w.failure
-	case answer.Statement == nil:
-		return fmt.Errorf("%w: it had room only for the view key", ErrUnreadableReply)
-	}
-	answer.Statement.Height = header.proof.Header.Height
-	return w.applyQueryAnswer(0, header, answer)
+	return w.reporter.takeSnapshot(target), nil
 }

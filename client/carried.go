@@ -1,15 +1,13 @@
 package client
 
 import (
-	"bytes"
 	"encoding/hex"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
+	"github.com/bilvana/mixledger/client/orderbook"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 )
 
 // maxOpenCarried bounds the codes without an outcome.
@@ -88,7 +86,7 @@ func (c *Client) NewSale(amount uint64) (Sale, error) {
 		return Sale{}, ErrNotSynchronized
 	}
 	header, _ := w.link.GetLatestHeader()
-	height := max(header.Height, w.account.Balance.Height)
+	height := max(header.Height, w.balance.Proven.Height)
 	for _, held := range w.fork.Headers {
 		height = max(height, held.Height)
 	}
@@ -150,42 +148,14 @@ func (w *wallet) addCarried(code requestCode, saleID string) (Carried, error) {
 	if err := w.checkActive(); err != nil {
 		return Carried{}, err
 	}
-	described, _ := code.describe()
-	target := w.carrier.findByID(described.ID)
-	if target != nil && target.IsQuery && target.Status.IsFinal() {
-		w.removeCarried(target) // Equal queries have equal codes, and the owner expects a new reply.
-		target = nil
-	}
-	if target != nil && saleID != "" && target.SaleID != "" && !strings.EqualFold(target.SaleID, saleID) {
-		return Carried{}, fmt.Errorf("%w: its transaction is carried for another sale", ErrWrongSale)
-	}
-	wasPaid := target != nil && target.Status == StatusConfirmed
-	if target == nil {
-		if w.carrier.countOpen() >= maxOpenCarried {
-			return Carried{}, fmt.Errorf("%w: %d carried codes are open", ErrQueueFull, maxOpenCarried)
-		}
-		described.Status, described.CreatedAt = StatusSent, readWallClock(w.config)
-		header, _ := w.link.GetLatestHeader()
-		record := carriedRecord{Carried: described, Number: w.carrier.nextNumber, Code: code}
-		record.ScanHeight = max(header.Height, w.account.Balance.Height)
-		target = &carriedCode{carriedRecord: record}
-		w.indexCarried(target, 0)
-		w.markCarried(target)
-	}
-	if saleID != "" && target.SaleID == "" {
-		target.SaleID = saleID
-		w.markCarried(target)
-	}
-	// The ID does not cover the whole signature, so a damaged code must not shadow the genuine one.
-	if !target.Status.IsFinal() && !bytes.Equal(target.Code.Data, code.Data) {
-		target.Code, target.SendCount = code, 0
-		w.markCarried(target)
-		w.outbox.Put(target.buildItem())
+	target, wasPaid, err := w.carrier.addCode(code, saleID)
+	if err != nil {
+		return Carried{}, err
 	}
 	if err := w.commit(); err != nil {
 		return Carried{}, err
 	}
-	w.armDeadline()
+	w.deadlines.armDeadline()
 	snapshot := target.takeSnapshot()
 	snapshot.AlreadyPaid = snapshot.AlreadyPaid || wasPaid
 	return snapshot, nil
@@ -205,14 +175,7 @@ func (c *Client) GetCarried(id string) (Carried, error) {
 func (c *Client) ListCarried() []Carried {
 	c.wallet.mutex.Lock()
 	defer c.wallet.unlock()
-	return c.wallet.listCarried()
-}
-
-func (w *wallet) listCarried() (snapshots []Carried) {
-	for _, entry := range w.carrier.codes {
-		snapshots = append(snapshots, entry.takeSnapshot())
-	}
-	return slices.DeleteFunc(snapshots, func(snapshot Carried) bool { return snapshot.ID == "" })
+	return c.wallet.carrier.listCarried()
 }
 
 // GetRemovedSaleHeight returns the height up to which an incoming payment may be that of a sale's code that ListCarried
@@ -220,7 +183,7 @@ func (w *wallet) listCarried() (snapshots []Carried) {
 func (c *Client) GetRemovedSaleHeight() uint64 {
 	c.wallet.mutex.Lock()
 	defer c.wallet.unlock()
-	return c.wallet.account.RemovedSaleHeight
+	return c.wallet.carrier.removedSaleHeight
 }
 
 // DiscardCarried forgets a carried code and stops sending it. A payment that was sent may still execute.
@@ -234,14 +197,14 @@ func (w *wallet) discardCarried(id string, keepsFinal bool) error {
 	defer w.unlock()
 	target := w.carrier.findByID(id)
 	switch {
-	case w.failure != nil:
-		return w.failure
+	case w.hasFailed():
+		return w.getFailure()
 	case target == nil:
 		return ErrUnknownPayment
 	case keepsFinal && !target.isOpen():
 		return nil
 	}
 	w.outbox.Resolve(target.getGroup(), target.Number, 0)
-	w.removeCarried(target)
+	w.carrier.removeCarried(target)
 	return w.commit()
 }

@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bilvana/mixledger/client/orderbook"
 	"github.com/bilvana/mixledger/internal/base/textcode"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 )
 
 func (n *testNetwork) openOfflinePhone(account uint32) *testPhone {

@@ -1,15 +1,16 @@
 package client
 
 import (
+	"bytes"
 	"fmt"
-	"maps"
 	"slices"
+	"strings"
 	"time"
 
-	"github.com/bilvana/mixledger/internal/base/wire"
+	"github.com/bilvana/mixledger/client/orderbook"
+	"github.com/bilvana/mixledger/client/outbox"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/wallet/outbox"
 )
 
 // The outbox group of a carried payment is paymentGroupFlag and the payer's account; that of a query is
@@ -38,46 +39,25 @@ type carriedCode struct {
 	isOverdue bool
 }
 
-// carrierState holds the codes of other accounts.
-type carrierState struct {
+// codeCarrier holds the codes of other accounts, from their scan until they are pruned.
+type codeCarrier struct {
+	config    *Config
+	genesis   *chain.Genesis
+	wallClock wallClock
+	link      headerSource
+	batch     *recordBatch
+	callbacks *callbackQueue
+	book      *orderbook.Book
+	outbox    *outbox.Outbox
+	deadlines *deadlineQueue
+	balance   *balanceTracker
+	incoming  *incomingList
+
 	codes      []*carriedCode // by number
 	nextNumber uint64
 	changed    []*carriedCode
-	scans      map[outbox.Group]*carriedScan
-}
-
-// carriedScan pages back from a confirmation to a transaction that it had no room or no memory for.
-type carriedScan struct {
-	historyScan
-	// sequences lists the transactions that the scan looks for.
-	sequences []uint64
-	// sealedKey and private are the confirmation's fields for the payer.
-	sealedKey  *ledger.SealedViewKey
-	private    []byte
-	cursor     outbox.Lagged[ledger.Checkpoint]
-	isFinished bool
-}
-
-// isLookingFor also covers the closed codes for which the scan's first packet had no room.
-func (s *carriedScan) isLookingFor(sequence uint64) bool {
-	return slices.Contains(s.sequences, sequence) || s.hasClosed(sequence)
-}
-
-// hasClosed reports whether an entry of the page has moved the ledger's window past sequence.
-func (s *carriedScan) hasClosed(sequence uint64) bool {
-	closesSequence := func(entry ledger.SentEntry) bool {
-		return entry.Sequence >= ledger.WindowSize && entry.Sequence-ledger.WindowSize >= sequence
-	}
-	return slices.ContainsFunc(s.page.Sent, closesSequence)
-}
-
-// provesVoid reports whether code, whose number no entry of the page has, has not executed and never will. Had it
-// executed before the page, it would have closed every number that is ledger.WindowSize lower.
-func (s *carriedScan) provesVoid(code *carriedCode, genesis *chain.Genesis) bool {
-	precedesCode := func(entry ledger.SentEntry) bool { return entry.Sequence+ledger.WindowSize <= code.Sequence }
-	isComplete := s.page.Start.Count == 0 || slices.ContainsFunc(s.page.Sent, precedesCode)
-	isOld := !ledger.Transaction(code.Code.Data).IsCurrent() && s.header.isCurrentFormat(genesis)
-	return s.proof.HasAccountLeaf() && isComplete && (isOld || s.hasClosed(code.Sequence))
+	// removedSaleHeight is the result of GetRemovedSaleHeight.
+	removedSaleHeight uint64
 }
 
 func (c *carriedCode) takeSnapshot() Carried {
@@ -107,22 +87,22 @@ func (c *carriedCode) buildItem() outbox.Item {
 }
 
 // stageSendCounts lets the next session continue the turns and the backoff of the overdue codes among items.
-func (w *wallet) stageSendCounts(items []outbox.Item) {
-	for _, code := range w.carrier.listOpen(items[0].Group) {
+func (c *codeCarrier) stageSendCounts(items []outbox.Item) {
+	for _, code := range c.listOpen(items[0].Group) {
 		index := slices.IndexFunc(items, func(item outbox.Item) bool { return item.ID == code.Number })
 		if index >= 0 && code.isOverdue {
 			code.SendCount = items[index].SendCount
-			w.stageCarried(code)
+			c.stageCarried(code)
 		}
 	}
 }
 
-func (w *wallet) stageCarried(code *carriedCode) {
-	w.stage(formatRecordKey(carriedPrefix, code.Number), encodeRecord(&code.carriedRecord))
+func (c *codeCarrier) stageCarried(code *carriedCode) {
+	c.batch.stage(formatRecordKey(carriedPrefix, code.Number), encodeRecord(&code.carriedRecord))
 }
 
-func (s *carrierState) countOpen() (count int) {
-	for _, code := range s.codes {
+func (c *codeCarrier) countOpen() (count int) {
+	for _, code := range c.codes {
 		if code.isOpen() {
 			count++
 		}
@@ -130,234 +110,165 @@ func (s *carrierState) countOpen() (count int) {
 	return count
 }
 
-func (s *carrierState) findByID(id string) *carriedCode {
-	if index := slices.IndexFunc(s.codes, func(code *carriedCode) bool { return code.ID == id }); index >= 0 {
-		return s.codes[index]
+func (c *codeCarrier) findByID(id string) *carriedCode {
+	if index := slices.IndexFunc(c.codes, func(code *carriedCode) bool { return code.ID == id }); index >= 0 {
+		return c.codes[index]
 	}
 	return nil
 }
 
-func (s *carrierState) listOpen(group outbox.Group) []*carriedCode {
-	return slices.DeleteFunc(slices.Clone(s.codes), func(code *carriedCode) bool {
+func (c *codeCarrier) listOpen(group outbox.Group) []*carriedCode {
+	return slices.DeleteFunc(slices.Clone(c.codes), func(code *carriedCode) bool {
 		return !code.isOpen() || code.getGroup() != group
 	})
 }
 
-func (w *wallet) loadCarried(key string, data []byte) error {
+func (c *codeCarrier) loadCarried(key string, data []byte) error {
 	loaded := new(carriedCode)
 	if err := decodeRecord(key, data, &loaded.carriedRecord); err != nil {
 		return err
 	}
 	loaded.Code.isQuery = loaded.IsQuery
 	described, err := loaded.Code.describe()
-	if err != nil || described.Sender != loaded.Sender || loaded.Number < w.carrier.nextNumber {
+	if err != nil || described.Sender != loaded.Sender || loaded.Number < c.nextNumber {
 		return fmt.Errorf("%w: record %q has an invalid code or number", ErrStoreCorrupt, key)
 	}
 	loaded.Sequence = described.Sequence // Version 0.2.0 did not store it.
 	loaded.committed = loaded.Carried
-	w.indexCarried(loaded, w.config.WallClock().Sub(loaded.CreatedAt))
+	c.indexCarried(loaded, c.wallClock().Sub(loaded.CreatedAt))
 	return nil
 }
 
+// addCode stages code, and reports whether an earlier scan of it is confirmed.
+func (c *codeCarrier) addCode(code requestCode, saleID string) (target *carriedCode, wasPaid bool, err error) {
+	described, _ := code.describe()
+	target = c.findByID(described.ID)
+	if target != nil && target.IsQuery && target.Status.IsFinal() {
+		c.removeCarried(target) // Equal queries have equal codes, and the owner expects a new reply.
+		target = nil
+	}
+	if target != nil && saleID != "" && target.SaleID != "" && !strings.EqualFold(target.SaleID, saleID) {
+		return nil, false, fmt.Errorf("%w: its transaction is carried for another sale", ErrWrongSale)
+	}
+	wasPaid = target != nil && target.Status == StatusConfirmed
+	if target == nil {
+		if c.countOpen() >= maxOpenCarried {
+			return nil, false, fmt.Errorf("%w: %d carried codes are open", ErrQueueFull, maxOpenCarried)
+		}
+		described.Status, described.CreatedAt = StatusSent, c.wallClock.readTime()
+		header, _ := c.link.GetLatestHeader()
+		record := carriedRecord{Carried: described, Number: c.nextNumber, Code: code}
+		record.ScanHeight = max(header.Height, c.balance.Proven.Height)
+		target = &carriedCode{carriedRecord: record}
+		c.indexCarried(target, 0)
+		c.markCarried(target)
+	}
+	if saleID != "" && target.SaleID == "" {
+		target.SaleID = saleID
+		c.markCarried(target)
+	}
+	// The ID does not include the whole signature, so a damaged code must not shadow the genuine one.
+	if !target.Status.IsFinal() && !bytes.Equal(target.Code.Data, code.Data) {
+		target.Code, target.SendCount = code, 0
+		c.markCarried(target)
+		c.outbox.Put(target.buildItem())
+	}
+	return target, wasPaid, nil
+}
+
 // indexCarried adds a code that was scanned age ago.
-func (w *wallet) indexCarried(added *carriedCode, age time.Duration) {
-	w.carrier.codes, w.carrier.nextNumber = append(w.carrier.codes, added), added.Number+1
+func (c *codeCarrier) indexCarried(added *carriedCode, age time.Duration) {
+	c.codes, c.nextNumber = append(c.codes, added), added.Number+1
 	if !added.isOpen() {
 		return
 	}
-	w.outbox.Put(added.buildItem())
-	w.addDeadline(age, func() {
+	c.outbox.Put(added.buildItem())
+	c.deadlines.addDeadline(age, func() {
 		added.isOverdue = true
-		if added.committed.Status == StatusSent && slices.Contains(w.carrier.codes, added) {
-			queueCallback(w, w.config.OnCarriedUpdate, added.takeSnapshot())
+		if added.committed.Status == StatusSent && slices.Contains(c.codes, added) {
+			queueCallback(c.callbacks, c.config.OnCarriedUpdate, added.takeSnapshot())
 		}
 	})
 }
 
 // markCarried adds a code to the next commit. It must follow the change.
-func (w *wallet) markCarried(changed *carriedCode) {
-	w.stageCarried(changed)
-	if !slices.Contains(w.carrier.changed, changed) {
-		w.carrier.changed = append(w.carrier.changed, changed)
+func (c *codeCarrier) markCarried(changed *carriedCode) {
+	c.stageCarried(changed)
+	if !slices.Contains(c.changed, changed) {
+		c.changed = append(c.changed, changed)
 	}
 }
 
 // publishCarried follows a successful commit.
-func (w *wallet) publishCarried() {
-	for _, changed := range w.carrier.changed {
+func (c *codeCarrier) publishCarried() {
+	for _, changed := range c.changed {
 		changed.committed = changed.Carried
-		queueCallback(w, w.config.OnCarriedUpdate, changed.takeSnapshot())
+		queueCallback(c.callbacks, c.config.OnCarriedUpdate, changed.takeSnapshot())
 	}
-	w.carrier.changed = nil
+	c.changed = nil
 }
 
-func (w *wallet) removeCarried(removed *carriedCode) {
-	w.carrier.codes = slices.DeleteFunc(w.carrier.codes, func(code *carriedCode) bool { return code == removed })
-	w.stage(formatRecordKey(carriedPrefix, removed.Number), nil)
+func (c *codeCarrier) removeCarried(removed *carriedCode) {
+	c.codes = slices.DeleteFunc(c.codes, func(code *carriedCode) bool { return code == removed })
+	c.batch.stage(formatRecordKey(carriedPrefix, removed.Number), nil)
 	if removed.SaleID != "" && removed.Status == StatusConfirmed {
-		w.stageAccount()
-		w.account.RemovedSaleHeight = max(w.account.RemovedSaleHeight, removed.ProofHeight)
+		c.batch.stageAccount()
+		c.removedSaleHeight = max(c.removedSaleHeight, removed.ProofHeight)
 	}
 }
 
 // finishCarried records an outcome that the reply to packet proved, and prunes the oldest other final code.
-func (w *wallet) finishCarried(packet uint64, header certifiedHeader, code *carriedCode, status Status) {
-	prunable := slices.DeleteFunc(slices.Clone(w.carrier.codes), func(other *carriedCode) bool {
-		return other.isOpen() || w.config.KeepSaleCodes && other.SaleID != ""
+func (c *codeCarrier) finishCarried(packet uint64, header certifiedHeader, code *carriedCode, status Status) {
+	prunable := slices.DeleteFunc(slices.Clone(c.codes), func(other *carriedCode) bool {
+		return other.isOpen() || c.config.KeepSaleCodes && other.SaleID != ""
 	})
-	if len(prunable) >= w.config.HistoryLimit {
-		w.removeCarried(prunable[0])
+	if len(prunable) >= c.config.HistoryLimit {
+		c.removeCarried(prunable[0])
 	}
-	code.Status, code.Time = status, w.config.Network.genesis.GetSlotStart(header.proof.Header.Slot)
+	code.Status, code.Time = status, c.genesis.GetSlotStart(header.proof.Header.Slot)
 	code.ProofHeight = header.proof.Header.Height
-	w.outbox.Resolve(code.getGroup(), code.Number, packet)
-	w.markCarried(code)
-	w.dateCarried(code)
+	c.outbox.Resolve(code.getGroup(), code.Number, packet)
+	c.markCarried(code)
+	c.dateCarried(code)
 }
 
 // dateCarried sets AlreadyPaid if the wallet's incoming payments prove that code had executed before it was scanned.
-func (w *wallet) dateCarried(code *carriedCode) {
-	if code.AlreadyPaid || code.Status != StatusConfirmed || code.Recipient != AccountFromIndex(w.book.Number) {
+func (c *codeCarrier) dateCarried(code *carriedCode) {
+	if code.AlreadyPaid || code.Status != StatusConfirmed || code.Recipient != AccountFromIndex(c.book.Number) {
 		return
 	}
-	index := slices.IndexFunc(w.incoming, code.Matches)
-	isRead := w.account.IncomingHeight >= code.ProofHeight && len(w.incoming) >= w.config.HistoryLimit
-	if index < 0 && isRead && w.incoming[0].Index < w.account.IncomingCount {
-		index = w.config.HistoryLimit - 1 // The code's payment precedes the latest ones.
+	index := slices.IndexFunc(c.incoming.payments, code.Matches)
+	isRead := c.incoming.ReadHeight >= code.ProofHeight && len(c.incoming.payments) >= c.config.HistoryLimit
+	if index < 0 && isRead && c.incoming.payments[0].Index < c.incoming.ReadCount {
+		index = c.config.HistoryLimit - 1 // The code's payment precedes the latest ones.
 	}
-	if index >= 0 && w.incoming[index].Height <= code.ScanHeight {
-		code.AlreadyPaid, code.Time, code.ProofHeight = true, w.incoming[index].Time, w.incoming[index].Height
-		w.markCarried(code)
-	}
-}
-
-// setScan makes the packets of group ask for the page before that of scan, which the reply to packet extended.
-func (s *carrierState) setScan(group outbox.Group, scan *carriedScan, packet uint64) {
-	if s.scans == nil {
-		s.scans = make(map[outbox.Group]*carriedScan)
-	}
-	s.scans[group] = scan
-	scan.cursor.Set(scan.page.Start, packet)
-}
-
-// takeCursor returns Submission.End for sent, and counts the request. Codes that the scan does not look for get none,
-// because only a submission without one is answered with a new proof.
-func (s *carrierState) takeCursor(sent *sentRequest) ledger.Checkpoint {
-	group, packet := sent.group, sent.packet
-	maps.DeleteFunc(s.scans, func(other outbox.Group, scan *carriedScan) bool {
-		if len(s.listOpen(other)) > 0 {
-			return scan.isTimedOut()
-		}
-		return scan.isTimedOut() || !scan.isFinished || scan.cursor.Get(packet).Count == 0
-	})
-	scan := s.scans[group]
-	needsScan := func(transaction ledger.Transaction) bool {
-		contents, _ := transaction.Decode() // describe has decoded it.
-		return scan.isLookingFor(contents.Sequence)
-	}
-	if scan == nil || !slices.ContainsFunc(sent.transactions, needsScan) {
-		return ledger.Checkpoint{}
-	}
-	scan.countRequest()
-	return scan.cursor.Get(packet)
-}
-
-func (w *wallet) handleCarriedAnswer(sent *sentRequest, data []byte) error {
-	if sent.group&queryGroupFlag != 0 {
-		return w.handleCarriedQueryAnswer(sent, data)
-	}
-	confirmation, err := ledger.DecodeConfirmation(data, uint32(sent.group), sent.transactions)
-	if err != nil {
-		return err
-	}
-	if confirmation.Proof == nil {
-		if scan := w.carrier.scans[sent.group]; scan != nil && scan.prependPage(&confirmation.Page) {
-			for _, code := range w.carrier.listOpen(sent.group) {
-				if scan.isLookingFor(code.Sequence) {
-					w.outbox.NoteProgress(sent.group, code.Number, sent.packet)
-				}
-			}
-			w.applyCarriedPage(sent, scan)
-		}
-		return nil
-	}
-	return w.awaitHeader(sent.packet, w.expandHeight(confirmation.Proof), func(header certifiedHeader) error {
-		if !confirmation.Verify(header.proof.Header.AccountRoot) {
-			return errWrongRoot
-		}
-		scan := &carriedScan{sealedKey: confirmation.SealedKey, private: confirmation.Private}
-		scan.sequences = confirmation.ListOmitted(sent.transactions)
-		scan.provenPage = provenPage{header: header, proof: confirmation.Proof, page: confirmation.Page}
-		w.applyCarriedPage(sent, scan)
-		return nil
-	})
-}
-
-// applyCarriedPage finishes the codes whose sequence numbers the scan's page has, and continues the scan if
-// others may precede it.
-func (w *wallet) applyCarriedPage(sent *sentRequest, scan *carriedScan) {
-	needsOlderPage := false
-	for _, code := range w.carrier.listOpen(sent.group) {
-		contents, _ := ledger.Transaction(code.Code.Data).Decode()
-		hasSequence := func(entry ledger.SentEntry) bool { return entry.Sequence == contents.Sequence }
-		if offset := slices.IndexFunc(scan.page.Sent, hasSequence); offset >= 0 {
-			w.settleCarried(sent.packet, code, scan, offset)
-		} else if scan.provesVoid(code, w.config.Network.genesis) {
-			w.settleCarried(sent.packet, code, scan, len(scan.page.Sent))
-		} else if scan.isLookingFor(contents.Sequence) {
-			needsOlderPage = scan.page.Start.Height > 0 && scan.proof.HasAccountLeaf()
-		}
-	}
-	switch current := w.carrier.scans[sent.group]; {
-	case needsOlderPage && (current == nil || current == scan || current.isFinished):
-		w.carrier.setScan(sent.group, scan, sent.packet)
-	case !needsOlderPage && current != nil && (current == scan || len(w.carrier.listOpen(sent.group)) == 0):
-		current.isFinished = true
-		current.cursor.Set(ledger.Checkpoint{}, sent.packet)
+	if index >= 0 && c.incoming.payments[index].Height <= code.ScanHeight {
+		code.AlreadyPaid, code.Time, code.ProofHeight = true, c.incoming.payments[index].Time, c.incoming.payments[index].Height
+		c.markCarried(code)
 	}
 }
 
-// settleCarried finishes code, whose sequence number is that of scan.page.Sent[offset]. An offset past the last
-// entry marks an expired code.
-func (w *wallet) settleCarried(packet uint64, code *carriedCode, scan *carriedScan, offset int) {
-	transaction, status := ledger.Transaction(code.Code.Data), StatusCancelled
-	confirmation := ledger.Confirmation{
-		Proof: scan.proof, Page: scan.page.RedactFrom(offset), SealedKey: scan.sealedKey, Private: scan.private,
+func (c *codeCarrier) listCarried() (snapshots []Carried) {
+	for _, entry := range c.codes {
+		snapshots = append(snapshots, entry.takeSnapshot())
 	}
-	outcomes, verdict := []ledger.Outcome(nil), ledger.VerdictDifferent
-	if offset < len(scan.page.Sent) {
-		outcomes, verdict = scan.page.Sent[offset].Match(transaction)
-	}
-	switch verdict {
-	case ledger.VerdictSame:
-		if !code.IsTakeover {
-			status, code.Reason = convertOutcome(outcomes[0])
-		}
-		code.AlreadyPaid = code.Reason == ReasonAlreadyPaid
-		entry := &confirmation.Page.Sent[0]
-		entry.Transaction, entry.Outcomes = transaction, ledger.SummarizeOutcomes(outcomes)
-	case ledger.VerdictDifferent:
-	default:
-		return
-	}
-	if status == StatusCancelled && !code.IsCancel {
-		code.Reason = ReasonCodeVoid
-	}
-	fields := confirmation.AppendTo(wire.AppendSized(nil, transaction), []ledger.Transaction{transaction})
-	code.ReceiptCode = w.config.Network.encodeReplyCode(ReceiptCodePrefix, scan.header, code.Code.RosterEpoch, fields)
-	w.finishCarried(packet, scan.header, code, status)
+	return slices.DeleteFunc(snapshots, func(snapshot Carried) bool { return snapshot.ID == "" })
 }
 
-func (w *wallet) handleCarriedQueryAnswer(sent *sentRequest, data []byte) error {
-	height, err := ledger.ReadAnswerHeight(data)
-	if err != nil {
-		return err
+// hasPaidSale reports whether code has added an entry to the wallet's received history.
+func (c *codeCarrier) hasPaidSale(code *carriedCode) bool {
+	return code.Status == StatusConfirmed && code.SaleID != "" && !code.AlreadyPaid && code.Sender != code.Recipient &&
+		code.Recipient == AccountFromIndex(c.book.Number)
+}
+
+// isUnreadSale reports whether code has paid a sale after the last reading of the received history.
+func (c *codeCarrier) isUnreadSale(code *carriedCode) bool {
+	return c.hasPaidSale(code) && code.ProofHeight > c.incoming.ReadHeight
+}
+
+func (c *codeCarrier) computeRetention() Retention {
+	if c.config.GetRetention == nil {
+		return Retention{}
 	}
-	return w.awaitHeader(sent.packet, height, func(header certifiedHeader) error {
-		for _, code := range w.carrier.listOpen(sent.group) {
-			code.ReceiptCode = w.config.Network.encodeReplyCode(BalanceReplyPrefix, header, code.Code.RosterEpoch, data)
-			w.finishCarried(sent.packet, header, code, StatusConfirmed)
-		}
-		return nil
-	})
+	return c.config.GetRetention(c.listCarried())
 }

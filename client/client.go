@@ -20,7 +20,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/bilvana/mixledger/internal/wallet/connection"
+	"github.com/bilvana/mixledger/client/connection"
 )
 
 // Client is one wallet and its connection. It is safe for concurrent use, and has no goroutine while idle.
@@ -38,27 +38,27 @@ func Open(config Config) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("client: load store: %w", err)
 	}
-	w := &wallet{config: &config, mutex: make(queueMutex, 1)}
+	w := new(wallet)
 	opened, err := newConnection(&config, w, records)
 	if err != nil {
 		return nil, err
 	}
-	w.link = walletLink{opened}
+	w.wireComponents(&config, walletLink{opened})
 	w.mutex.Lock()
 	defer w.unlock()
 	if err := w.load(records); err != nil {
 		return nil, err
 	}
-	if err := w.loadForkRecord(records[forkKey]); err != nil {
+	if err := w.fork.loadForkRecord(records[forkKey]); err != nil {
 		return nil, err
 	}
-	w.notifications = nil // The caller has no Client yet.
+	w.callbacks.pending = nil // The caller has no Client yet.
 	if !config.Offline {
 		if err := opened.Start(); err != nil {
 			return nil, fmt.Errorf("client: %w", err)
 		}
 	}
-	w.armDeadline()
+	w.deadlines.armDeadline()
 	return &Client{wallet: w, connection: opened}, nil
 }
 

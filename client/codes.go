@@ -7,11 +7,11 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/bilvana/mixledger/client/orderbook"
 	"github.com/bilvana/mixledger/internal/base/textcode"
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 )
 
 // A code is one of these prefixes, and unpadded base32 with a checksum. Letter case and white space are ignored.
@@ -27,7 +27,7 @@ const (
 )
 
 const (
-	// networkTagSize bytes of the network's ID turn a mix-up into a clear error. Signatures cover the whole ID.
+	// networkTagSize bytes of the network's ID turn a mix-up into a clear error. Signatures include the whole ID.
 	networkTagSize = 4
 	saleIDSize     = 16
 )
@@ -65,21 +65,6 @@ func (n *Network) decodeCode(code, firstPrefix, secondPrefix string) (reader *wi
 		return nil, false, ErrWrongNetwork
 	}
 	return wire.NewReader(payload), isSecond, nil
-}
-
-func (w *wallet) encodeRequestCode(prefix string, fields ...[]byte) string {
-	transitions := w.listKnownTransitions()
-	header := wire.AppendBool(binary.AppendUvarint(nil, uint64(len(transitions))), w.isViewKeyCurrent)
-	return w.config.Network.encodeCode(prefix, header, slices.Concat(fields...))
-}
-
-// encodePaymentCode sends the nonce's opening in place of R. The carrier derives R from it and the sale's
-// ID, so a transaction that was signed for another sale cannot be given this one's.
-func (w *wallet) encodePaymentCode(transaction ledger.Transaction, opening ledger.NonceOpening, saleID string) string {
-	unsigned, signature := transaction.SplitSignatures()
-	commitment, _ := hex.DecodeString(saleID) // SignCode validates it.
-	return w.encodeRequestCode(PaymentCodePrefix,
-		wire.AppendSized(nil, commitment), unsigned, opening[:], signature[len(opening):])
 }
 
 func (n *Network) decodeRequestCode(code string) (requestCode, error) {

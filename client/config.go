@@ -4,7 +4,7 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/bilvana/mixledger/internal/wallet/connection"
+	"github.com/bilvana/mixledger/client/connection"
 )
 
 // Defaults of Config.
@@ -53,7 +53,7 @@ type Config struct {
 	// Offline opens no socket. Everything that needs no network works, and payments stay queued.
 	Offline bool
 	// WallClock defaults to time.Now. It sets Payment.CreatedAt and carries the
-	// timeout of StatusUnconfirmed across a restart; the protocol never reads it.
+	// timeout of StatusUnconfirmed across a reopening; the protocol never reads it.
 	WallClock func() time.Time
 	// MaxQueuedRows bounds the rows without a final outcome. Zero selects DefaultMaxQueuedRows.
 	MaxQueuedRows int
@@ -62,7 +62,7 @@ type Config struct {
 	HistoryLimit int
 	// KeepRepeatablePayments keeps, beyond HistoryLimit, every payment for RepeatWindow after its outcome, and the latest
 	// HistoryLimit lists, which Retry then still accepts. It is off because the Store then grows with the rate of payments.
-	// Turn it on if the caller checks new orders against ListRetainedPayments (journal/bug-pruned-history.md).
+	// Turn it on if the caller checks new orders against ListRetainedPayments (journal/bugs/pruned-history.md).
 	KeepRepeatablePayments bool
 	// KeepSaleCodes exempts the codes of CarryForSale from HistoryLimit, so that a stored sale never loses the record
 	// of its payment. It is off because only DiscardCarried then removes them. Turn it on if the caller stores its sales

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/bilvana/mixledger/internal/wallet/connection"
+	"github.com/bilvana/mixledger/client/connection"
 )
 
 // connectedWallet implements connection.Wallet.
@@ -17,26 +17,63 @@ func (w connectedWallet) BuildRequest(sendAt time.Time, submit func(number uint6
 	w.takeRequest(sendAt, submit)
 }
 
-func (w connectedWallet) HandleAcknowledgement(number uint64) { w.handleAcknowledgement(number) }
+// HandleAcknowledgement stores that the transactions of packet have reached an entry.
+func (w connectedWallet) HandleAcknowledgement(packet uint64) {
+	w.mutex.Lock()
+	defer w.unlock()
+	if sent := w.packets.findRequest(packet); sent != nil && !w.hasFailed() {
+		w.outage.noteAcknowledged(sent.transactions)
+		_ = w.commit() // Recorded in the wallet's failure.
+	}
+}
 
-func (w connectedWallet) HandleAnswer(number uint64, answer []byte) error {
-	return w.handleAnswer(number, answer)
+func (w connectedWallet) HandleAnswer(packet uint64, answer []byte) error {
+	w.mutex.Lock()
+	defer w.unlock()
+	return w.answers.handleAnswer(packet, answer)
 }
 
 func (w connectedWallet) AwaitsHeader() bool {
-	return w.awaitsHeader.Load() || !w.hasCheckedClock.Load()
+	return w.headers.awaitsHeader.Load() || !w.hasStoredFirstSession.Load()
 }
 
 func (w connectedWallet) HandleHeader() error {
-	if !w.hasCheckedClock.Load() {
+	if !w.hasStoredFirstSession.Load() {
 		w.storeFirstSession()
 	}
-	return w.retryAnswers()
+	w.mutex.Lock()
+	defer w.unlock()
+	return w.answers.retryAnswers()
 }
 
-func (w connectedWallet) SaveDirectory(state []byte) { w.saveDirectory(state) }
+// storeFirstSession takes effect once, in the first session, since the app may be closed before its first packet.
+// A header can precede that session: a backup entry sends one while it is only the standby.
+func (w connectedWallet) storeFirstSession() {
+	w.mutex.Lock()
+	defer w.unlock()
+	if w.hasFailed() || !w.link.IsConnected() || w.hasStoredFirstSession.Swap(true) {
+		return
+	}
+	w.outage.noteFirstSession()
+	_ = w.commit() // Recorded in the wallet's failure.
+}
 
-func (w connectedWallet) HandleFork(contradiction error) { w.handleFork(contradiction) }
+// SaveDirectory stores the light client's state.
+func (w connectedWallet) SaveDirectory(state []byte) {
+	w.mutex.Lock()
+	defer w.unlock()
+	if !w.hasFailed() {
+		w.batch.stage(directoryKey, encodeRecord(state))
+		_ = w.commit() // Recorded in the wallet's failure.
+	}
+}
+
+// HandleFork stores a fork that the connection has found.
+func (w connectedWallet) HandleFork(contradiction error) {
+	w.mutex.Lock()
+	defer w.unlock()
+	_ = w.answers.applyAndCommit(0, func() error { return w.fork.stageFork(contradiction.Error()) }) // Recorded in the wallet's failure.
+}
 
 // walletLink implements link.
 type walletLink struct{ *connection.Connection }
@@ -45,7 +82,7 @@ func (l walletLink) IsConnected() bool { return l.GetStatus().Connected }
 
 func (l walletLink) GetNetworkTime() time.Time { return l.GetStatus().NetworkTime }
 
-func (l walletLink) GetFirstSessionTime() time.Time { return l.GetStatus().FirstSessionAt }
+func (l walletLink) GetFirstAnswerTime() time.Time { return l.GetStatus().FirstAnswerAt }
 
 // newConnection returns the connection of w, which is not started.
 func newConnection(config *Config, w *wallet, records map[string][]byte) (*connection.Connection, error) {

@@ -35,8 +35,8 @@ func (p *testPhone) payWithNewKey(key string, outputs ...Output) {
 	p.n.Require(err)
 }
 
-// checkBalance returns once the wallet has a new statement.
-func (p *testPhone) checkBalance() *testPhone {
+// queryBalance returns once the wallet has a new statement.
+func (p *testPhone) queryBalance() *testPhone {
 	p.n.t.Helper()
 	p.n.Require(p.RequestBalance())
 	p.n.WaitUntil("the balance is proven", recoveryTimeout, func() bool { return !p.GetBalance().QueryPending })
@@ -187,7 +187,7 @@ func TestWalletRestoredFromItsPhraseNeedsNoHistory(t *testing.T) {
 		restored := n.restoreFromPhrase(0)
 		restored.pay("rent", newOutput(2, 100))
 		restored.payWithNewKey("random", newOutput(2, 7))
-		restored.restartUntil("the order is confirmed", 3, func() bool { return restored.hasStatus("random", StatusConfirmed) })
+		restored.reopenUntil("the order is confirmed", 3, func() bool { return restored.hasStatus("random", StatusConfirmed) })
 		restored.waitForStatus("rent", StatusConfirmed, recoveryTimeout)
 		n.ExpectSpent(0, 107)
 	})
@@ -203,7 +203,7 @@ func TestCodeOfAnotherCopyIsVoidOnceTheOrderIsPaid(t *testing.T) {
 
 func TestCodeOfAnotherCopyIsVoidOnceItsSaleIsSentDirectly(t *testing.T) {
 	runWithUncarriedCode(t, func(second *testPhone, uncarried ledger.Transaction) {
-		second.checkBalance().signCode("rent", newOutput(2, 100), strings.Repeat("ab", saleIDSize))
+		second.queryBalance().signCode("rent", newOutput(2, 100), strings.Repeat("ab", saleIDSize))
 		second.sendDirectly("rent")
 		second.waitForStatus("rent", StatusConfirmed, recoveryTimeout)
 		second.n.execute(uncarried)
@@ -211,9 +211,9 @@ func TestCodeOfAnotherCopyIsVoidOnceItsSaleIsSentDirectly(t *testing.T) {
 	})
 }
 
-func TestCodeThatExecutesAfterTheBalanceCheckIsNotPaidAgain(t *testing.T) {
+func TestCodeThatExecutesAfterTheBalanceQueryIsNotPaidAgain(t *testing.T) {
 	runWithUncarriedCode(t, func(second *testPhone, uncarried ledger.Transaction) {
-		second.checkBalance()
+		second.queryBalance()
 		time.Sleep(slotLength) // The answer to the repeated query precedes the code.
 		second.n.execute(uncarried)
 		second.n.ExpectSpent(0, 100)
@@ -226,7 +226,7 @@ func TestCopyPaysAndCancelsInSessionsOfOnePacket(t *testing.T) {
 	runWithUncarriedCode(t, func(second *testPhone, uncarried ledger.Transaction) {
 		second.pay("rent", newOutput(2, 100))
 		second.start().requestCancel("rent")
-		second.restartUntil("the order is cancelled", selectByAccountCount(second.n, 2, 3), func() bool { return second.hasStatus("rent", StatusCancelled) })
+		second.reopenUntil("the order is cancelled", selectByAccountCount(second.n, 2, 3), func() bool { return second.hasStatus("rent", StatusCancelled) })
 		second.n.execute(uncarried)
 		second.n.ExpectSpent(0, 0)
 	})
@@ -254,7 +254,7 @@ func TestCopyPaysItsSentAndQueuedPaymentsOnceInShortSessions(t *testing.T) {
 		phone.pay("queued", newOutput(1, 100))
 		sent := phone.listSigned()
 		n.execute(sent[1])
-		phone.restore(phone.copyStore()).restartUntil("every payment is confirmed", 20, func() bool {
+		phone.restore(phone.copyStore()).reopenUntil("every payment is confirmed", 20, func() bool {
 			return !slices.ContainsFunc(phone.ListPayments(), func(payment Payment) bool { return payment.Status != StatusConfirmed })
 		})
 		n.execute(sent...)
@@ -287,14 +287,14 @@ func TestBackupDoesNotShowCancelledForACodeThatWasSentDirectly(t *testing.T) {
 		phone.restoreOnline(backup).sendDirectly("rent")
 		phone.waitForStatus("rent", StatusConfirmed, recoveryTimeout)
 
-		phone.restoreOnline(backup).checkBalance().waitForStatus("rent", StatusConfirmed, 0)
+		phone.restoreOnline(backup).queryBalance().waitForStatus("rent", StatusConfirmed, 0)
 		n.ExpectSpent(0, 100)
 	})
 }
 
 func TestCopyCancelsACodeOnlyAfterTheFence(t *testing.T) {
 	runWithUncarriedCode(t, func(second *testPhone, uncarried ledger.Transaction) {
-		second.checkBalance().signCode("rent", newOutput(2, 100), "")
+		second.queryBalance().signCode("rent", newOutput(2, 100), "")
 		second.requestCancel("rent")
 		second.waitForStatus("rent", StatusCancelled, recoveryTimeout)
 		second.n.execute(uncarried)
@@ -334,7 +334,7 @@ func TestSnapshotDoesNotRepeatAnOrderAfterItsFirstProof(t *testing.T) {
 		phone.signCode("rent", newOutput(2, 100), "")
 		earlierCode = phone.listSigned()[1]
 	}, func(phone *testPhone) {
-		phone.checkBalance().payAndConfirm("rent", newOutput(2, 100))
+		phone.queryBalance().payAndConfirm("rent", newOutput(2, 100))
 		phone.n.execute(earlierCode)
 		phone.n.ExpectSpent(0, 100)
 	})
@@ -348,7 +348,7 @@ func TestFenceVoidsTheCodesOfACopyThatDroppedAnUnsentFence(t *testing.T) {
 		phone.signCode("first", newOutput(1, 5), "")
 		firstCode := phone.listSigned()[0]
 
-		phone.restoreOnline(backup).checkBalance()
+		phone.restoreOnline(backup).queryBalance()
 		n.Update(func() { n.Validators[0].IsCensoring = true })
 		phone.pay("first", newOutput(1, 5))
 		phone.waitForStatus("first", StatusSent, recoveryTimeout)

@@ -19,7 +19,7 @@ func TestExpiredTokenIsReported(t *testing.T) {
 		n.Require(err)
 		signature, err := issuer.SignBlinded(blinded)
 		n.Require(err)
-		// The request survives a restart between its two halves.
+		// The request survives a reopening between its two halves.
 		n.Require(SaveCredentials(phone.config.Store, *credentials))
 		*credentials, err = LoadCredentials(phone.config.Store)
 		n.Require(err)

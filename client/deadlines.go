@@ -1,11 +1,11 @@
 package client
 
 import (
-	"errors"
 	"slices"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/gridtimer"
+	"github.com/bilvana/mixledger/internal/chain"
 )
 
 // loadReportDelay lets the caller of Open store the Client before the first callback.
@@ -19,27 +19,33 @@ type deadline struct {
 	expire        func()
 }
 
+// deadlineQueue expires the deadlines of payments and carried codes.
 type deadlineQueue struct {
+	wallClock wallClock
+	link      interface{ GetParameters() chain.Parameters }
+	isClosed  func() bool
+	// handleTimer runs on the timer's goroutine. It takes the wallet's mutex and calls expireAndRearm.
+	handleTimer func()
+
 	pending []deadline  // oldest first
 	timer   *time.Timer // nil while no deadline is pending
 }
 
 // addDeadline registers an item that was created age ago. Only load passes an age, and it sorts afterwards.
-func (w *wallet) addDeadline(age time.Duration, expire func()) {
+func (q *deadlineQueue) addDeadline(age time.Duration, expire func()) {
 	age = max(age, 0)
-	w.deadlines.pending = append(w.deadlines.pending, deadline{time.Now().Add(-age), readWallClock(w.config).Add(-age), expire})
+	q.pending = append(q.pending, deadline{time.Now().Add(-age), q.wallClock.readTime().Add(-age), expire})
 }
 
 // expireLoadedDeadlines expires the deadlines that have passed, and repeats that after loadReportDelay, because Open
 // discards the callbacks of loading. The repeat reports only an item that is still open.
-func (w *wallet) expireLoadedDeadlines() {
-	queue := &w.deadlines
-	loaded := slices.Clone(queue.pending)
-	w.expireDeadlines()
-	for _, expired := range loaded[:len(loaded)-len(queue.pending)] {
-		w.addDeadline(w.link.GetParameters().UnconfirmedAfter-loadReportDelay, expired.expire)
+func (q *deadlineQueue) expireLoadedDeadlines() {
+	loaded := slices.Clone(q.pending)
+	q.expireDeadlines()
+	for _, expired := range loaded[:len(loaded)-len(q.pending)] {
+		q.addDeadline(q.link.GetParameters().UnconfirmedAfter-loadReportDelay, expired.expire)
 	}
-	queue.sortPending()
+	q.sortPending()
 }
 
 func (q *deadlineQueue) sortPending() {
@@ -47,32 +53,36 @@ func (q *deadlineQueue) sortPending() {
 }
 
 // armDeadline starts the timer for the earliest deadline, unless it is running.
-func (w *wallet) armDeadline() {
-	if queue := &w.deadlines; queue.timer == nil && len(queue.pending) > 0 {
-		delay := time.Until(queue.pending[0].startedAt.Add(w.link.GetParameters().UnconfirmedAfter))
-		queue.timer = time.AfterFunc(gridtimer.ClampDelay(delay), w.reportOverdue)
+func (q *deadlineQueue) armDeadline() {
+	if q.timer == nil && len(q.pending) > 0 {
+		delay := time.Until(q.pending[0].startedAt.Add(q.link.GetParameters().UnconfirmedAfter))
+		q.timer = time.AfterFunc(gridtimer.ClampDelay(delay), q.handleTimer)
 	}
 }
 
-func (w *wallet) reportOverdue() {
-	w.mutex.Lock()
-	defer w.unlock()
-	w.deadlines.timer = nil
-	if w.expireDeadlines(); !errors.Is(w.failure, ErrClosed) {
-		w.armDeadline()
+func (q *deadlineQueue) expireAndRearm() {
+	q.timer = nil
+	if q.expireDeadlines(); !q.isClosed() {
+		q.armDeadline()
 	}
 }
 
 // expireDeadlines also runs for each packet and before a status is read, since the timer is late after a suspension.
-func (w *wallet) expireDeadlines() {
-	for queue := &w.deadlines; len(queue.pending) > 0 && !errors.Is(w.failure, ErrClosed); {
-		first := queue.pending[0]
-		age := max(time.Since(first.startedAt), readWallClock(w.config).Sub(first.wallStartedAt))
-		if age < w.link.GetParameters().UnconfirmedAfter {
+func (q *deadlineQueue) expireDeadlines() {
+	for len(q.pending) > 0 && !q.isClosed() {
+		first := q.pending[0]
+		age := max(time.Since(first.startedAt), q.wallClock.readTime().Sub(first.wallStartedAt))
+		if age < q.link.GetParameters().UnconfirmedAfter {
 			return
 		}
-		queue.pending[0] = deadline{}
-		queue.pending = queue.pending[1:]
+		q.pending[0] = deadline{}
+		q.pending = q.pending[1:]
 		first.expire()
+	}
+}
+
+func (q *deadlineQueue) stopTimer() {
+	if q.timer != nil {
+		q.timer.Stop()
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-func TestPaymentIsUnconfirmedDirectlyAfterASuspensionOrARestart(t *testing.T) {
+func TestPaymentIsUnconfirmedDirectlyAfterASuspensionOrAReopening(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone, wakeAt := n.newPhone(0, lossless), time.Now().Add(time.Second)
 		phone.config.Offline, phone.config.WallClock = true, func() time.Time {
@@ -17,7 +17,7 @@ func TestPaymentIsUnconfirmedDirectlyAfterASuspensionOrARestart(t *testing.T) {
 		}
 		phone.start().pay("bread", newOutput(1, 1))
 		time.Sleep(time.Second)
-		for _, event := range []string{"suspension", "restart"} {
+		for _, event := range []string{"suspension", "reopen"} {
 			if status := phone.ListPayments()[0].Status; status != StatusUnconfirmed {
 				n.t.Errorf("after the %s the payment is %s, expected unconfirmed", event, status)
 			}

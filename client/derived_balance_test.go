@@ -38,7 +38,7 @@ func (n *testNetwork) dropStatements() {
 // The receipt code has the balance of a block before the first sale.
 func TestOlderConfirmationAndLaterArrivalsGiveABalanceOfTheLedger(t *testing.T) {
 	runWithAccounts(t, largeAccountCount, func(n *testNetwork) {
-		seller, buyer := n.connectPhone(0, lossless).checkBalance(), n.connectPhone(1, lossless)
+		seller, buyer := n.connectPhone(0, lossless).queryBalance(), n.connectPhone(1, lossless)
 		seller.readIncoming()
 		n.dropStatements()
 		sell := func(key string, amount uint64) {
@@ -79,7 +79,7 @@ func TestArrivalOfAnInterruptedReadingCountsOnce(t *testing.T) {
 // The seller's own code has executed, and its receipt code has not come back.
 func TestCompletedReadingHasTheBalanceOfItsHeight(t *testing.T) {
 	runWithAccounts(t, largeAccountCount, func(n *testNetwork) {
-		seller, buyer := n.connectPhone(0, lossless).checkBalance(), n.connectPhone(1, lossless)
+		seller, buyer := n.connectPhone(0, lossless).queryBalance(), n.connectPhone(1, lossless)
 		seller.readIncoming()
 		n.connectPhone(2, lossless).carry(seller.signCode("own", newOutput(3, 5000), ""), StatusConfirmed, settleTimeout)
 		buyer.payAndConfirm("sale", newOutput(0, 100))
@@ -90,9 +90,9 @@ func TestCompletedReadingHasTheBalanceOfItsHeight(t *testing.T) {
 
 func TestArrivalsDoNotHideThePaymentOfARestoredWallet(t *testing.T) {
 	runWithAccounts(t, largeAccountCount, func(n *testNetwork) {
-		seller, buyer := n.connectPhone(0, lossless).checkBalance(), n.connectPhone(1, lossless)
+		seller, buyer := n.connectPhone(0, lossless).queryBalance(), n.connectPhone(1, lossless)
 		seller.readIncoming()
-		n.restoreFromPhrase(0).checkBalance().payAndConfirm("spend", newOutput(3, 5000))
+		n.restoreFromPhrase(0).queryBalance().payAndConfirm("spend", newOutput(3, 5000))
 		for index := range 3 {
 			buyer.payAndConfirm(fmt.Sprint("sale", index), newOutput(0, 100))
 			seller.readIncoming()
@@ -108,7 +108,7 @@ func TestRequestsOfAWalletThatKeepsPayingComplete(t *testing.T) {
 			t.Run(fmt.Sprint(name, "/", period), func(t *testing.T) {
 				runLargeNetwork(t, func(n *largeNetwork) {
 					const requestSlot, timeoutSlots = 8, 16
-					seller := n.connectPhone(0, lossless).checkBalance()
+					seller := n.connectPhone(0, lossless).queryBalance()
 					n.connectPhone(1, lossless).payAndConfirm("old", newOutput(0, 100))
 					n.AdvanceToOffset(slotLength / 2)
 					for slot := 0; slot <= requestSlot || seller.GetBalance().QueryPending; slot++ {
@@ -134,7 +134,7 @@ func TestRequestsOfAWalletThatKeepsPayingComplete(t *testing.T) {
 // The funding of a payout changes the balance of account 0, and neither of its histories.
 func TestArrivalsDoNotHideTheFundingOfAPayout(t *testing.T) {
 	runWithAccounts(t, largeAccountCount, func(n *testNetwork) {
-		seller, buyer := n.connectPhone(0, lossless).checkBalance(), n.connectPhone(1, lossless)
+		seller, buyer := n.connectPhone(0, lossless).queryBalance(), n.connectPhone(1, lossless)
 		seller.readIncoming()
 		n.dropStatements()
 		n.ApprovePayout(ledger.PayoutID{1}, 2, []ledger.Output{{Recipient: 3, Amount: 5000}})

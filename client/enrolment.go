@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/bilvana/mixledger/internal/office/enrolment"
+	"github.com/bilvana/mixledger/internal/enrolment"
 )
 
 // BeginEnrolment returns the request code that answers a registrar's invitation code. It serves the first enrolment,

@@ -12,8 +12,8 @@ import (
 	"github.com/bilvana/mixledger/internal/base/textcode"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/crypto/token"
+	"github.com/bilvana/mixledger/internal/enrolment"
 	"github.com/bilvana/mixledger/internal/lab/phonenet"
-	"github.com/bilvana/mixledger/internal/office/enrolment"
 )
 
 // Phones with equal keys and timing seeds search a network that they cannot reach. They differ only in the addresses

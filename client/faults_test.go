@@ -50,7 +50,7 @@ func TestCrashAroundEveryCommitPaysExactlyOnce(t *testing.T) {
 			phone.config.Store = &failingStore{failAt: int64(account/2 + 1), isApplied: account%2 == 1}
 			phones = append(phones, phone.start())
 		}
-		restartCount := 0
+		reopenCount := 0
 		n.WaitUntil("every payment is confirmed", 5*time.Minute, func() bool {
 			isDone := true
 			for _, phone := range phones {
@@ -58,15 +58,15 @@ func TestCrashAroundEveryCommitPaysExactlyOnce(t *testing.T) {
 					payment, err := phone.Pay(order)
 					if errors.Is(err, errInjected) {
 						phone.start()
-						restartCount++
+						reopenCount++
 					}
 					isDone = isDone && payment.Status == StatusConfirmed
 				}
 			}
 			return isDone
 		})
-		if restartCount != len(phones) {
-			n.t.Errorf("%d phones crashed, expected %d", restartCount, len(phones))
+		if reopenCount != len(phones) {
+			n.t.Errorf("%d phones crashed, expected %d", reopenCount, len(phones))
 		}
 		for _, phone := range phones {
 			n.ExpectSpent(phone.config.Credentials.Account, 7+200*1000)
@@ -150,7 +150,7 @@ func TestLongOfflinePeriodKeepsTheOriginalOutcome(t *testing.T) {
 		_, err = n.network.VerifyReceipt(receipts[0])
 		n.Require(err)
 		if header, _ := phone.start().connection.GetLatestHeader(); header.RosterEpoch != 8 {
-			n.t.Error("the downloaded roster did not survive a restart")
+			n.t.Error("the downloaded roster did not survive a reopening")
 		}
 	})
 }

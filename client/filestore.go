@@ -1,78 +1,20 @@
 package client
 
-import (
-	"crypto/cipher"
-	"crypto/rand"
-	"crypto/sha256"
-	"encoding/binary"
-	"errors"
-	"fmt"
-	"io"
-	"io/fs"
-	"maps"
-	"os"
-	"path/filepath"
-	"slices"
-	"sync"
-
-	"github.com/gofrs/flock"
-	"golang.org/x/crypto/argon2"
-	"golang.org/x/crypto/chacha20poly1305"
-	"golang.org/x/text/unicode/norm"
-
-	"github.com/bilvana/mixledger/internal/storage/vfs"
-)
+import "github.com/bilvana/mixledger/client/internal/filestore"
 
 var (
 	// ErrWrongPassphrase reports a passphrase that does not decrypt an intact key file.
-	ErrWrongPassphrase = errors.New("client: wrong passphrase")
+	ErrWrongPassphrase = filestore.ErrWrongPassphrase
 	// ErrStoreInUse reports a directory that another FileStore has open.
-	ErrStoreInUse = errors.New("client: wallet is open in another process")
+	ErrStoreInUse = filestore.ErrInUse
 	// ErrStoreExists reports CreateFileStore on a directory that holds a wallet.
-	ErrStoreExists = errors.New("client: directory already holds a wallet")
+	ErrStoreExists = filestore.ErrExists
 	// ErrStoreCorrupt reports a wallet file or record that fails its checks.
-	ErrStoreCorrupt = errors.New("client: wallet is corrupt")
+	ErrStoreCorrupt = filestore.ErrCorrupt
 )
-
-// wallet.key holds the random data key, encrypted under the passphrase. segments.go describes wallet.data.
-const (
-	keyFileName  = "wallet.key"
-	dataFileName = "wallet.data"
-	lockFileName = "wallet.lock"
-
-	keyFileMagic = "mxlwkey\x01"
-
-	saltSize      = 16
-	keyHeaderSize = len(keyFileMagic) + 4 + 1 + saltSize
-	sealOverhead  = chacha20poly1305.NonceSizeX + chacha20poly1305.Overhead
-	keyFileSize   = keyHeaderSize + chacha20poly1305.KeySize + sealOverhead + sha256.Size
-
-	argonLanes        = 4
-	maxArgonMemoryKiB = 1 << 20
-	maxArgonPasses    = 16
-)
-
-// keyDerivation holds Argon2id costs.
-type keyDerivation struct {
-	memoryKiB uint32
-	passes    uint8
-}
-
-// defaultKeyDerivation is the second recommended option of RFC 9106.
-var defaultKeyDerivation = keyDerivation{memoryKiB: 64 << 10, passes: 3}
 
 // FileStore is a Store in one directory, encrypted under a passphrase.
-type FileStore struct {
-	mutex             sync.Mutex
-	files             vfs.FS
-	lock              io.Closer
-	aead              cipher.AEAD // nil once closed
-	records           map[string][]byte
-	segments          []segment
-	fileCount         int // of the segments and any terminator
-	commitsUntilMerge int
-	buffer            []byte // the last ciphertext, whose memory the next commit reuses
-}
+type FileStore filestore.Store
 
 // CreateFileStore creates an empty wallet in directory, and the directory itself if needed.
 func CreateFileStore(directory, passphrase string) (*FileStore, error) {
@@ -82,259 +24,35 @@ func CreateFileStore(directory, passphrase string) (*FileStore, error) {
 // InitializeFileStore is CreateFileStore with a function that fills the store. The directory holds a wallet only once
 // initialize has succeeded, so the call can be repeated after an error or a crash.
 func InitializeFileStore(directory, passphrase string, initialize func(Store) error) (*FileStore, error) {
-	if passphrase == "" {
-		return nil, errors.New("client: passphrase is empty")
-	}
-	if _, err := vfs.NewOS(directory); err != nil {
-		return nil, fmt.Errorf("client: create wallet directory: %w", err)
-	}
-	return openLocked(directory, func(files vfs.FS) (*FileStore, error) {
-		return createStore(files, passphrase, defaultKeyDerivation, initialize)
-	})
+	store, err := filestore.Create(directory, passphrase, func(store *filestore.Store) error { return initialize((*FileStore)(store)) })
+	return (*FileStore)(store), err
 }
 
 // HasFileStore reports whether directory holds a wallet whose creation has finished.
-func HasFileStore(directory string) bool {
-	_, err := os.Stat(filepath.Join(directory, keyFileName))
-	return !errors.Is(err, fs.ErrNotExist)
-}
+func HasFileStore(directory string) bool { return filestore.Exists(directory) }
 
 // OpenFileStore opens the wallet in directory. If there is none, the error matches fs.ErrNotExist.
 func OpenFileStore(directory, passphrase string) (*FileStore, error) {
-	if _, err := os.Stat(filepath.Join(directory, keyFileName)); err != nil {
-		return nil, fmt.Errorf("client: no wallet in %s: %w", directory, err)
-	}
-	return openLocked(directory, func(files vfs.FS) (*FileStore, error) { return openStore(files, passphrase) })
-}
-
-func openLocked(directory string, open func(vfs.FS) (*FileStore, error)) (*FileStore, error) {
-	files, err := vfs.OpenOS(directory)
-	if err != nil {
-		return nil, fmt.Errorf("client: open wallet directory: %w", err)
-	}
-	lock := flock.New(filepath.Join(directory, lockFileName))
-	if locked, err := lock.TryLock(); err != nil {
-		return nil, fmt.Errorf("client: lock wallet directory: %w", err)
-	} else if !locked {
-		return nil, ErrStoreInUse
-	}
-	store, err := open(files)
-	if err != nil {
-		return nil, errors.Join(err, lock.Close())
-	}
-	store.lock = lock
-	return store, nil
-}
-
-func createStore(files vfs.FS, passphrase string, derivation keyDerivation, steps ...func(Store) error) (*FileStore, error) {
-	if _, err := vfs.ReadFile(files, keyFileName); err == nil {
-		return nil, ErrStoreExists
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("client: read %s: %w", keyFileName, err)
-	}
-	dataKey := generateSecret()
-	store := &FileStore{files: files, aead: newAEAD(dataKey[:]), records: make(map[string][]byte)}
-	// The key file is written last: its presence marks a complete wallet.
-	if err := store.Commit(nil); err != nil {
-		return nil, err
-	}
-	for _, step := range steps {
-		if err := step(store); err != nil {
-			return nil, err
-		}
-	}
-	keyFile := encryptDataKey(dataKey[:], listPassphraseForms(passphrase)[0], derivation)
-	if err := vfs.WriteFileAtomic(files, keyFileName, keyFile); err != nil {
-		return nil, fmt.Errorf("client: write %s: %w", keyFileName, err)
-	}
-	return store, nil
-}
-
-func openStore(files vfs.FS, passphrase string) (*FileStore, error) {
-	// A process that was killed after a rename has left files that are readable and not yet durable.
-	if err := files.SyncDirectory(); err != nil {
-		return nil, fmt.Errorf("client: sync wallet directory: %w", err)
-	}
-	keyFile, err := vfs.ReadFile(files, keyFileName)
-	if err != nil {
-		return nil, fmt.Errorf("client: read %s: %w", keyFileName, err)
-	}
-	dataKey, err := decryptDataKey(keyFile, passphrase)
-	if err != nil {
-		return nil, err
-	}
-	store := &FileStore{files: files, aead: newAEAD(dataKey), records: make(map[string][]byte)}
-	if err := store.readSegments(); err != nil {
-		return nil, err
-	}
-	return store, nil
-}
-
-// listPassphraseForms returns the distinct Unicode normal forms of passphrase. A new wallet uses the first. The
-// others open a wallet of release 0.1.0, which derived its key from the bytes that the keyboard produced.
-func listPassphraseForms(passphrase string) []string {
-	var forms []string
-	for _, form := range []string{norm.NFKC.String(passphrase), passphrase, norm.NFC.String(passphrase), norm.NFD.String(passphrase), norm.NFKD.String(passphrase)} {
-		if !slices.Contains(forms, form) {
-			forms = append(forms, form)
-		}
-	}
-	return forms
-}
-
-func encryptDataKey(dataKey []byte, passphrase string, derivation keyDerivation) []byte {
-	salt := generateSecret()
-	header := binary.BigEndian.AppendUint32([]byte(keyFileMagic), derivation.memoryKiB)
-	header = append(append(header, derivation.passes), salt[:saltSize]...)
-	keyFile := sealBlob(derivation.deriveAEAD(passphrase, salt[:saltSize]), header, dataKey)
-	checksum := sha256.Sum256(keyFile)
-	return append(keyFile, checksum[:]...)
-}
-
-func decryptDataKey(keyFile []byte, passphrase string) ([]byte, error) {
-	const checksumOffset = keyFileSize - sha256.Size
-	if len(keyFile) != keyFileSize || sha256.Sum256(keyFile[:checksumOffset]) != [sha256.Size]byte(keyFile[checksumOffset:]) {
-		return nil, fmt.Errorf("%w: %s has a wrong size or checksum", ErrStoreCorrupt, keyFileName)
-	}
-	fields := keyFile[len(keyFileMagic):keyHeaderSize]
-	derivation := keyDerivation{memoryKiB: binary.BigEndian.Uint32(fields), passes: fields[4]}
-	if string(keyFile[:len(keyFileMagic)]) != keyFileMagic || derivation.memoryKiB > maxArgonMemoryKiB ||
-		derivation.passes == 0 || derivation.passes > maxArgonPasses {
-		return nil, fmt.Errorf("%w: %s has an unsupported format version or Argon2id cost", ErrStoreCorrupt, keyFileName)
-	}
-	for _, form := range listPassphraseForms(passphrase) {
-		if dataKey, ok := openBlob(derivation.deriveAEAD(form, fields[5:]), keyHeaderSize, keyFile[:checksumOffset]); ok {
-			return dataKey, nil
-		}
-	}
-	return nil, ErrWrongPassphrase
-}
-
-func (d keyDerivation) deriveAEAD(passphrase string, salt []byte) cipher.AEAD {
-	return newAEAD(argon2.IDKey([]byte(passphrase), salt, uint32(d.passes), d.memoryKiB, argonLanes, chacha20poly1305.KeySize))
-}
-
-func newAEAD(key []byte) cipher.AEAD {
-	aead, err := chacha20poly1305.NewX(key)
-	if err != nil {
-		panic(err) // Every caller passes KeySize bytes.
-	}
-	return aead
-}
-
-func generateNonce() []byte {
-	nonce := make([]byte, chacha20poly1305.NonceSizeX)
-	_, _ = rand.Read(nonce) // Documented never to return an error.
-	return nonce
-}
-
-// sealBlob returns header, a random nonce and the ciphertext, which authenticates header too.
-func sealBlob(aead cipher.AEAD, header, plaintext []byte) []byte {
-	nonce := generateNonce()
-	return aead.Seal(slices.Concat(header, nonce), nonce, plaintext, header)
-}
-
-func openBlob(aead cipher.AEAD, headerSize int, blob []byte) (plaintext []byte, ok bool) {
-	nonceEnd := headerSize + aead.NonceSize()
-	if len(blob) < nonceEnd {
-		return nil, false
-	}
-	plaintext, err := aead.Open(nil, blob[headerSize:nonceEnd], blob[nonceEnd:], blob[:headerSize])
-	return plaintext, err == nil
+	store, err := filestore.Open(directory, passphrase)
+	return (*FileStore)(store), err
 }
 
 // Load implements Store.
-func (s *FileStore) Load() (map[string][]byte, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.aead == nil {
-		return nil, ErrClosed
-	}
-	return maps.Clone(s.records), nil
-}
+func (s *FileStore) Load() (map[string][]byte, error) { return (*filestore.Store)(s).Load() }
 
 // Commit implements Store.
 func (s *FileStore) Commit(changes map[string][]byte) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.aead == nil {
-		return ErrClosed
-	}
-	if err := s.writeSegment(changes); err != nil {
-		return err
-	}
-	applyChanges(s.records, changes)
-	return nil
+	return (*filestore.Store)(s).Commit(changes)
 }
 
 // Close releases the directory. Close the Client that uses the store first.
-func (s *FileStore) Close() error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	lock := s.lock
-	s.aead, s.records, s.buffer, s.lock = nil, nil, nil, nil
-	if lock == nil {
-		return nil
-	}
-	return lock.Close()
-}
+func (s *FileStore) Close() error { return (*filestore.Store)(s).Close() }
 
 // WipeFileStore destroys the wallet in directory without its passphrase: it overwrites the
 // encrypted data key and removes the wallet's files, and the directory if it is then empty.
 // Flash storage may keep old blocks, which only the passphrase protects.
-func WipeFileStore(directory string) error {
-	if err := ClearFileStore(directory); err != nil {
-		return err
-	}
-	_ = os.Remove(directory) // Fails, as intended, if the directory holds other files.
-	return nil
-}
+func WipeFileStore(directory string) error { return filestore.Wipe(directory) }
 
 // ClearFileStore is WipeFileStore, but keeps the directory. It also clears what an interrupted call, or an
 // interrupted creation, has left.
-func ClearFileStore(directory string) error {
-	entries, err := os.ReadDir(directory)
-	isWalletFile := func(entry fs.DirEntry) bool {
-		return slices.Contains([]string{keyFileName, dataFileName, lockFileName}, entry.Name())
-	}
-	if err == nil && len(entries) > 0 && !slices.ContainsFunc(entries, isWalletFile) {
-		err = fs.ErrNotExist
-	}
-	if err != nil {
-		return fmt.Errorf("client: no wallet in %s: %w", directory, err)
-	}
-	store, err := openLocked(directory, func(files vfs.FS) (*FileStore, error) { return &FileStore{}, wipeFiles(files) })
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(store.Close(), os.Remove(filepath.Join(directory, lockFileName))); err != nil {
-		return fmt.Errorf("client: remove %s: %w", lockFileName, err)
-	}
-	return nil
-}
-
-// overwriteKeyFile does not create the file, which a full disk would refuse.
-func overwriteKeyFile(files vfs.FS) error {
-	if names, err := files.ListFiles(); err == nil && !slices.Contains(names, keyFileName) {
-		return nil
-	}
-	keyFile, err := files.OpenReadWrite(keyFileName)
-	if err != nil {
-		return err
-	}
-	_, err = keyFile.WriteAt(make([]byte, keyFileSize), 0)
-	return errors.Join(err, keyFile.Sync(), keyFile.Close())
-}
-
-func wipeFiles(files vfs.FS) error {
-	err := errors.Join(overwriteKeyFile(files), removeSegments(files, 0))
-	for _, name := range []string{stampFileNameV1, keyFileName + vfs.TemporarySuffix, keyFileName} {
-		if removeErr := files.Remove(name); !errors.Is(removeErr, fs.ErrNotExist) {
-			err = errors.Join(err, removeErr)
-		}
-	}
-	if err = errors.Join(err, files.SyncDirectory()); err != nil {
-		return fmt.Errorf("client: wipe wallet: %w", err)
-	}
-	return nil
-}
+func ClearFileStore(directory string) error { return filestore.Clear(directory) }

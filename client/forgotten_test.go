@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bilvana/mixledger/client/orderbook"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
-	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 )
 
 // successors open the wallet that follows the one of account 0, so that the ledger may have forgotten its keys.
@@ -77,7 +77,7 @@ func TestOnlyASaleFromBeforeTheLastUnknownEntryMayBeForgotten(t *testing.T) {
 					lost.payAndConfirm(key, newOutput(1, 5))
 				}
 				n.Require(lost.Close())
-				phone := openSuccessor(n).checkBalance()
+				phone := openSuccessor(n).queryBalance()
 				phone.buy(n.connectPhone(1, lossless))
 				for _, key := range keys {
 					// The ID of a sale outlasts a key replacement, so the ledger may still recognise it.
@@ -108,8 +108,8 @@ func TestRestoredWalletNeedsNoConfirmationWhileTheLedgerRemembersEverything(t *t
 // The store is copied after the order is entered, and before the restored wallet has its first proof.
 func TestCopyOfARestoredWalletWithoutAProofDoesNotPayAgain(t *testing.T) {
 	for expected, entryCount := range map[string]int{"confirmed/already_paid": 0, "rejected/key_may_be_forgotten": 2 * ledger.RememberedCount} {
-		for _, isRestarted := range []bool{true, false} {
-			t.Run(fmt.Sprintf("%s, restarted %v", expected, isRestarted), func(t *testing.T) {
+		for _, isReopened := range []bool{true, false} {
+			t.Run(fmt.Sprintf("%s, reopened %v", expected, isReopened), func(t *testing.T) {
 				runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 					n.Update(func() { n.RewriteAnswer = func(ledger.Request, []byte) []byte { return nil } })
 					phone, order := n.restoreFromPhrase(0), Order{Key: "random", Outputs: []Output{newOutput(2, 100)}, IsKeyNew: true}
@@ -117,7 +117,7 @@ func TestCopyOfARestoredWalletWithoutAProofDoesNotPayAgain(t *testing.T) {
 					first := n.openOfflinePhone(0)
 					first.signCode(order.Key, order.Outputs[0], "")
 					n.executeAndWait(first.listSigned()...)
-					if n.addEntries(entryCount); isRestarted {
+					if n.addEntries(entryCount); isReopened {
 						phone.start()
 					} else {
 						time.Sleep(time.Minute)
@@ -137,14 +137,14 @@ func TestOrderThatIsEnteredAnewDoesNotOutlastItsRecord(t *testing.T) {
 		t.Run(string(expected), func(t *testing.T) {
 			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 				n.connectPhone(0, lossless).payAndConfirm("rent", newOutput(2, 100))
-				restored := n.restoreFromPhrase(0).checkBalance()
+				restored := n.restoreFromPhrase(0).queryBalance()
 				restored.signCode("rent", newOutput(2, 100), "")
 				for number := range codeCount {
 					_, err := restored.SignCode(Order{Key: fmt.Sprint(number), Outputs: []Output{newOutput(1, 1)}, IsKeyNew: true}, "")
 					if n.Require(err); number%32 == 31 || number == codeCount-1 {
 						signed := restored.listSigned()
 						n.execute(signed[len(signed)-1-number%32:]...)
-						restored.checkBalance()
+						restored.queryBalance()
 					}
 				}
 				restored.sendDirectly("rent")

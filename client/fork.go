@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/bilvana/mixledger/client/connection"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/wallet/connection"
 )
 
 // ErrFork reports that the wallet has met certified blocks of two different chains, so that an outcome which it has
@@ -32,6 +32,24 @@ type forkRecord struct {
 	Searches []*receivedSearch `json:"searches,omitempty"`
 	// Contradiction is empty until a fork is found.
 	Contradiction string `json:"contradiction,omitempty"`
+}
+
+// headerHolder is the connection's comparison of certified headers.
+type headerHolder interface {
+	HoldHeader(id connection.HeaderID) error
+}
+
+// forkDetector compares each proof with the earlier ones. fork_search.go has its searches.
+type forkDetector struct {
+	link     headerHolder
+	batch    *recordBatch
+	balance  *balanceTracker
+	incoming *incomingList
+	carrier  *codeCarrier
+
+	forkRecord
+	// err matches ErrFork once Contradiction is set.
+	err error
 }
 
 // provenEnd is the end of one of the account's two histories, after the block at Height.
@@ -70,116 +88,97 @@ func isConsistentWithPage(position ledger.Checkpoint, page *ledger.Page) bool {
 	return prefix.ComputeEnd().Accumulator == position.Accumulator
 }
 
-// loadForkRecord needs w.link.
-func (w *wallet) loadForkRecord(record []byte) error {
+func (f *forkDetector) loadForkRecord(record []byte) error {
 	if record == nil {
 		return nil
 	}
-	err := decodeRecord(forkKey, record, &w.fork)
-	for _, id := range w.fork.Headers {
-		if contradiction := w.link.HoldHeader(id); contradiction != nil && w.fork.Contradiction == "" {
-			w.fork.Contradiction = contradiction.Error()
+	err := decodeRecord(forkKey, record, &f.forkRecord)
+	for _, id := range f.Headers {
+		if contradiction := f.link.HoldHeader(id); contradiction != nil && f.Contradiction == "" {
+			f.Contradiction = contradiction.Error()
 		}
 	}
-	if w.fork.Contradiction != "" {
-		w.failure = fmt.Errorf("%w (%s)", ErrFork, w.fork.Contradiction)
+	if f.Contradiction != "" {
+		f.err = fmt.Errorf("%w (%s)", ErrFork, f.Contradiction)
 	}
 	return err
 }
 
 // holdHeader precedes every use of a certified header. It returns ErrFork if the header contradicts a known one.
-func (w *wallet) holdHeader(header certifiedHeader) error {
-	id, held := connection.ComputeHeaderID(header.proof.Header), w.fork.Headers
-	if err := w.link.HoldHeader(id); err != nil {
-		return w.stageFork(err.Error())
+func (f *forkDetector) holdHeader(header certifiedHeader) error {
+	id, held := connection.ComputeHeaderID(header.proof.Header), f.Headers
+	if err := f.link.HoldHeader(id); err != nil {
+		return f.stageFork(err.Error())
 	}
 	if !slices.Contains(held, id) {
-		w.fork.Headers = append(slices.Clone(held[max(len(held)+1-connection.MaxHeldHeaders, 0):]), id)
-		w.stage(forkKey, encodeRecord(w.fork))
+		f.Headers = append(slices.Clone(held[max(len(held)+1-connection.MaxHeldHeaders, 0):]), id)
+		f.batch.stage(forkKey, encodeRecord(f.forkRecord))
 	}
 	return nil
 }
 
 // holdHistories is holdHeader for a verified proof of the wallet's account. It finds a fork also if the phone has missed
 // the heights at which the chains' headers could be compared. Each pointer may be nil.
-func (w *wallet) holdHistories(header certifiedHeader, sent, received *ledger.Checkpoint, page *ledger.Page) error {
-	if err := w.holdHeader(header); err != nil {
+func (f *forkDetector) holdHistories(header certifiedHeader, sent, received *ledger.Checkpoint, page *ledger.Page) error {
+	if err := f.holdHeader(header); err != nil {
 		return err
 	}
-	height, earlier := header.proof.Header.Height, w.fork.Sent.End
-	if sent != nil && !w.fork.Sent.advance(provenEnd{height, *sent}, page) ||
-		received != nil && (received.Count < w.countKnownReceived(height) || !w.fork.Received.advance(provenEnd{height, *received}, nil)) {
-		return w.stageFork(fmt.Sprintf("the account's history at height %d contradicts an earlier proof", height))
+	height, earlier := header.proof.Header.Height, f.Sent.End
+	if sent != nil && !f.Sent.advance(provenEnd{height, *sent}, page) ||
+		received != nil && (received.Count < f.countKnownReceived(height) || !f.Received.advance(provenEnd{height, *received}, nil)) {
+		return f.stageFork(fmt.Sprintf("the account's history at height %d contradicts an earlier proof", height))
 	}
-	if earlier.Count > 0 && earlier.Count < w.fork.Sent.End.Count {
-		w.fork.UnlinkedSent = append(w.fork.UnlinkedSent[max(len(w.fork.UnlinkedSent)+1-maxUnlinkedSent, 0):], earlier)
+	if earlier.Count > 0 && earlier.Count < f.Sent.End.Count {
+		f.UnlinkedSent = append(f.UnlinkedSent[max(len(f.UnlinkedSent)+1-maxUnlinkedSent, 0):], earlier)
 	}
-	w.stage(forkKey, encodeRecord(w.fork))
+	f.batch.stage(forkKey, encodeRecord(f.forkRecord))
 	return nil
 }
 
 // holdSentPage precedes every use of a verified page of the sent history. It compares the page with each
 // earlier end that other transactions have followed.
-func (w *wallet) holdSentPage(page *ledger.Page) error {
-	unlinked := w.fork.UnlinkedSent
+func (f *forkDetector) holdSentPage(page *ledger.Page) error {
+	unlinked := f.UnlinkedSent
 	if slices.ContainsFunc(unlinked, func(end ledger.Checkpoint) bool { return !isConsistentWithPage(end, page) }) {
-		return w.stageFork("the account's sent payments contradict an earlier proof")
+		return f.stageFork("the account's sent payments contradict an earlier proof")
 	}
-	w.fork.UnlinkedSent = slices.DeleteFunc(unlinked, func(end ledger.Checkpoint) bool { return isWithinPage(end, page) })
-	if len(w.fork.UnlinkedSent) < len(unlinked) {
-		w.stage(forkKey, encodeRecord(w.fork))
+	f.UnlinkedSent = slices.DeleteFunc(unlinked, func(end ledger.Checkpoint) bool { return isWithinPage(end, page) })
+	if len(f.UnlinkedSent) < len(unlinked) {
+		f.batch.stage(forkKey, encodeRecord(f.forkRecord))
 	}
 	return nil
 }
 
 // countKnownReceived returns a lower bound of the received history's length at height. A carried code's proof does not
 // show its block, so it can only be counted, and not located in that history.
-func (w *wallet) countKnownReceived(height uint64) (count uint64) {
-	for _, incoming := range w.incoming {
+func (f *forkDetector) countKnownReceived(height uint64) (count uint64) {
+	for _, incoming := range f.incoming.payments {
 		if incoming.Height <= height {
 			count++
 		}
 	}
-	for _, code := range w.carrier.codes {
+	for _, code := range f.carrier.codes {
 		mayBeCode := func(incoming IncomingPayment) bool {
 			return incoming.Sender == code.Sender && (incoming.Sequence == nil || *incoming.Sequence == code.Sequence)
 		}
-		if w.hasPaidSale(code) && code.ProofHeight > 0 && code.ProofHeight <= height && !slices.ContainsFunc(w.incoming, mayBeCode) {
+		if f.carrier.hasPaidSale(code) && code.ProofHeight > 0 && code.ProofHeight <= height && !slices.ContainsFunc(f.incoming.payments, mayBeCode) {
 			count++
 		}
 	}
 	return count
 }
 
-// hasPaidSale reports whether code has added an entry to the wallet's received history.
-func (w *wallet) hasPaidSale(code *carriedCode) bool {
-	return code.Status == StatusConfirmed && code.SaleID != "" && !code.AlreadyPaid && code.Sender != code.Recipient &&
-		code.Recipient == AccountFromIndex(w.book.Number)
-}
-
-// isUnreadSale reports whether code has paid a sale after the last reading of the received history.
-func (w *wallet) isUnreadSale(code *carriedCode) bool {
-	return w.hasPaidSale(code) && code.ProofHeight > w.account.IncomingHeight
-}
-
 // holdConfirmation is holdHistories for a verified confirmation.
-func (w *wallet) holdConfirmation(header certifiedHeader, confirmation *ledger.Confirmation) error {
+func (f *forkDetector) holdConfirmation(header certifiedHeader, confirmation *ledger.Confirmation) error {
 	if confirmation.Proof.IsPartial() { // It does not prove the end of the history.
-		return w.holdHeader(header)
+		return f.holdHeader(header)
 	}
-	return w.holdHistories(header, &confirmation.Proof.Sent, nil, &confirmation.Page)
+	return f.holdHistories(header, &confirmation.Proof.Sent, nil, &confirmation.Page)
 }
 
 // stageFork stops the wallet and returns ErrFork. The caller commits.
-func (w *wallet) stageFork(contradiction string) error {
-	w.fork.Contradiction, w.failure = contradiction, fmt.Errorf("%w (%s)", ErrFork, contradiction)
-	w.stage(forkKey, encodeRecord(w.fork))
-	return w.failure
-}
-
-// handleFork stores a fork that the connection has found.
-func (w *wallet) handleFork(contradiction error) {
-	w.mutex.Lock()
-	defer w.unlock()
-	_ = w.applyAndCommit(0, func() error { return w.stageFork(contradiction.Error()) }) // Recorded in w.failure.
+func (f *forkDetector) stageFork(contradiction string) error {
+	f.Contradiction, f.err = contradiction, fmt.Errorf("%w (%s)", ErrFork, contradiction)
+	f.batch.stage(forkKey, encodeRecord(f.forkRecord))
+	return f.err
 }

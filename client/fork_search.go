@@ -54,49 +54,49 @@ func (s *receivedSearch) applyPage(page *ledger.Page) (isConsistent bool) {
 
 // startSearch requires the received history, which ends at end after the block at height, to extend forkRecord.Read, and to have the sales
 // that were paid since the last reading.
-func (w *wallet) startSearch(end ledger.Checkpoint, height uint64) {
-	search := &receivedSearch{End: end, Earlier: w.fork.Read, Cursor: end, PreviousCursor: end}
-	for _, code := range w.carrier.codes {
-		if w.isUnreadSale(code) && code.ProofHeight <= height {
+func (f *forkDetector) startSearch(end ledger.Checkpoint, height uint64) {
+	search := &receivedSearch{End: end, Earlier: f.Read, Cursor: end, PreviousCursor: end}
+	for _, code := range f.carrier.codes {
+		if f.carrier.isUnreadSale(code) && code.ProofHeight <= height {
 			search.Sales = append(search.Sales, saleEntry{code.Sender.GetIndex(), code.Sequence})
 		}
 	}
-	if w.fork.Read = end; !search.isFinished() {
-		w.fork.Searches = append(w.fork.Searches[max(len(w.fork.Searches)+1-maxSearches, 0):], search)
+	if f.Read = end; !search.isFinished() {
+		f.Searches = append(f.Searches[max(len(f.Searches)+1-maxSearches, 0):], search)
 	}
-	w.stageSearches()
+	f.stageSearches()
 }
 
 // advanceSearches gives page to each search that it continues.
-func (w *wallet) advanceSearches(page *ledger.Page) {
+func (f *forkDetector) advanceSearches(page *ledger.Page) {
 	hasAdvanced := false
-	for _, search := range w.fork.Searches {
+	for _, search := range f.Searches {
 		if len(page.Received) == 0 || !page.Verify(search.Cursor) {
 			continue
 		}
 		if hasAdvanced = true; !search.applyPage(page) {
-			_ = w.stageFork("the incoming payments contradict those that were read earlier") // Recorded in w.failure.
+			_ = f.stageFork("the incoming payments contradict those that were read earlier") // Recorded in f.err.
 			return
 		}
 	}
 	if hasAdvanced {
-		w.stageSearches()
+		f.stageSearches()
 	}
 }
 
 // stageSearches removes the finished searches, and stops the wallet if one has read the whole history without its sales.
-func (w *wallet) stageSearches() {
-	w.fork.Searches = slices.DeleteFunc(w.fork.Searches, (*receivedSearch).isFinished)
-	if slices.ContainsFunc(w.fork.Searches, func(search *receivedSearch) bool { return search.Cursor.Count == 0 }) {
-		_ = w.stageFork("the incoming payments lack a paid sale") // Recorded in w.failure.
+func (f *forkDetector) stageSearches() {
+	f.Searches = slices.DeleteFunc(f.Searches, (*receivedSearch).isFinished)
+	if slices.ContainsFunc(f.Searches, func(search *receivedSearch) bool { return search.Cursor.Count == 0 }) {
+		_ = f.stageFork("the incoming payments lack a paid sale") // Recorded in f.err.
 	}
-	w.stage(forkKey, encodeRecord(w.fork))
+	f.batch.stage(forkKey, encodeRecord(f.forkRecord))
 }
 
 // findActiveSearch returns the newest search that is not paused, or nil.
-func (w *wallet) findActiveSearch() *receivedSearch {
-	for _, search := range slices.Backward(w.fork.Searches) {
-		if search.ResumeHeight <= w.account.Balance.Height {
+func (f *forkDetector) findActiveSearch() *receivedSearch {
+	for _, search := range slices.Backward(f.Searches) {
+		if search.ResumeHeight <= f.balance.Proven.Height {
 			return search
 		}
 	}
@@ -105,8 +105,8 @@ func (w *wallet) findActiveSearch() *receivedSearch {
 
 // countSearchRequest counts a query for the page that ends at end. After one timeout the search drops the last exit's
 // hint. After two it drops all hints, and pauses.
-func (w *wallet) countSearchRequest(end ledger.Checkpoint) {
-	search := w.findActiveSearch()
+func (f *forkDetector) countSearchRequest(end ledger.Checkpoint) {
+	search := f.findActiveSearch()
 	if search == nil || search.Cursor != end {
 		return
 	}
@@ -115,7 +115,7 @@ func (w *wallet) countSearchRequest(end ledger.Checkpoint) {
 		search.Cursor = search.PreviousCursor
 	case 2 * pageTimeoutPackets:
 		search.Cursor, search.PreviousCursor, search.RequestCount = search.End, search.End, 0
-		search.ResumeHeight = w.account.Balance.Height + searchBackoffBlocks
+		search.ResumeHeight = f.balance.Proven.Height + searchBackoffBlocks
 	}
-	w.stageSearches()
+	f.stageSearches()
 }

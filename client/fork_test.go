@@ -58,7 +58,7 @@ func TestForkIsReportedAndNothingMoreIsConfirmed(t *testing.T) {
 				time.Sleep(10 * slotLength)
 				health := phone.GetHealth()
 				if !reportsFork() || !health.IsForked || health.Ready {
-					n.t.Errorf("health after a restart is %+v, expected the fork", health)
+					n.t.Errorf("health after a reopening is %+v, expected the fork", health)
 				}
 				// No phone that knows the new roster accepts a session with a header of the retired one.
 				if health.Usage.PacketsSent < 9 && !test.changesRoster {

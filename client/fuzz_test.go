@@ -8,7 +8,6 @@ import (
 	"github.com/bilvana/mixledger/internal/chain/chaintest"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
-	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
 func newOfflineNetwork(t testing.TB) *Network {
@@ -25,24 +24,6 @@ func FuzzPhrase(f *testing.F) {
 		seed, err := decodePhrase(phrase)
 		if again, _ := decodePhrase(encodePhrase(seed)); again != seed || (err != nil && !errors.Is(err, ErrInvalidPhrase)) {
 			t.Fatalf("seed does not survive a round trip; error %v", err)
-		}
-	})
-}
-
-func FuzzStoreFiles(f *testing.F) {
-	files := vfs.NewMemory()
-	_, err := createStore(files, "p", cheapKeyDerivation)
-	requireNoError(f, err)
-	f.Add(true, make([]byte, keyFileSize))
-	f.Add(false, []byte(dataFileMagic))
-	f.Fuzz(func(t *testing.T, isKeyFile bool, data []byte) {
-		damaged, name := files.Clone(), dataFileName
-		if isKeyFile {
-			name = keyFileName
-		}
-		requireNoError(t, vfs.WriteFileAtomic(damaged, name, data))
-		if _, err := openStore(damaged, "p"); err == nil {
-			t.Fatal("a forged file opens")
 		}
 	})
 }

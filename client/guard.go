@@ -5,11 +5,19 @@ import (
 	"crypto/sha256"
 	"slices"
 
+	"github.com/bilvana/mixledger/client/orderbook"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 )
 
 // A query names the account to its exit, so the wallet's own queries go to one guard exit (journal/guard-exit.md).
+
+// guardLink is the connection's choice of the guard.
+type guardLink interface {
+	RouteToGuard(number uint64)
+	RecordQueryProgress(number uint64)
+	RecordQueryPart(isValid bool)
+	ResetGuard(number uint64)
+}
 
 // deriveGuardKey returns connection.Config.GuardKey, which is the same on every device with the account's key.
 func deriveGuardKey(accountSeed [32]byte) [32]byte {
@@ -20,11 +28,11 @@ func deriveGuardKey(accountSeed [32]byte) [32]byte {
 
 // routeQuery tells the link the route of the current packet, which holds planned if isSent. planned may be nil. It
 // reports whether the packet goes to the guard.
-func (w *wallet) routeQuery(planned *ledger.Query, isSent bool) bool {
+func (p *queryPlanner) routeQuery(planned *ledger.Query, isSent bool) bool {
 	if planned == nil {
-		w.link.ResetGuard(w.packets.last)
-	} else if isSent && !w.isQueryForOrders(planned) {
-		w.link.RouteToGuard(w.packets.last)
+		p.link.ResetGuard(p.packets.last)
+	} else if isSent && !p.isQueryForOrders(planned) {
+		p.link.RouteToGuard(p.packets.last)
 		return true
 	}
 	return false
@@ -32,17 +40,17 @@ func (w *wallet) routeQuery(planned *ledger.Query, isSent bool) bool {
 
 // isQueryForOrders reports whether a payment that the phone is sending may have caused query. Such a query takes the
 // payment's route, so that a payment neither waits for the guard nor shows it that the phone sends its own.
-func (w *wallet) isQueryForOrders(query *ledger.Query) bool {
-	isListPage := w.queries.scan == nil && w.canReadList() && query.End == w.listReader.Cursor
-	return query.Kind == ledger.QuerySent && !isListPage && slices.ContainsFunc(w.book.Orders, func(order *orderbook.Order) bool {
-		return order.IsSentByPhone() && !order.IsTakeover() && order.Status != orderbook.StatusHeld && !w.isDelayed(order)
+func (p *queryPlanner) isQueryForOrders(query *ledger.Query) bool {
+	isListPage := p.scanner.scan == nil && p.latestList.canReadList() && query.End == p.latestList.listReader.Cursor
+	return query.Kind == ledger.QuerySent && !isListPage && slices.ContainsFunc(p.book.Orders, func(order *orderbook.Order) bool {
+		return order.IsSentByPhone() && !order.IsTakeover() && order.Status != orderbook.StatusHeld && !p.outage.isDelayed(order)
 	})
 }
 
 // noteQueryProgress compares the planned query with before, the one from before the answer to packet. An answer that
 // verifies and leaves it unchanged, such as an old statement or one without its page, is of no more use than none.
-func (w *wallet) noteQueryProgress(packet uint64, before *ledger.Query) {
-	if after := w.planQuery().query; before != nil && (after == nil || after.Kind != before.Kind || after.End != before.End) {
-		w.link.RecordQueryProgress(packet)
+func (p *queryPlanner) noteQueryProgress(packet uint64, before *ledger.Query) {
+	if after := p.planQuery().query; before != nil && (after == nil || after.Kind != before.Kind || after.End != before.End) {
+		p.link.RecordQueryProgress(packet)
 	}
 }

@@ -34,8 +34,7 @@ type guardNetwork struct {
 func runGuardNetwork(t *testing.T, adjust func(*chain.Parameters), test func(n *guardNetwork)) {
 	t.Helper()
 	phonenet.RunLayers(t, [...]int{1, 1, guardTestExitCount}, adjust, func(t *testing.T, simulated *phonenet.Network) {
-		network, err := NewNetwork(simulated.GenesisFile)
-		simulated.Require(err)
+		network := newCachedNetwork(simulated)
 		n := &guardNetwork{&testNetwork{simulated, t, network}, map[uint32]exitSet{}, exitSet{}}
 		n.Update(func() {
 			for id, validator := range n.Validators {
@@ -80,8 +79,8 @@ func (n *guardNetwork) takeGuard() int {
 	return exits[0]
 }
 
-// checkBalances has each phone request its balance, and returns the sorted numbers of slots that the answers took.
-func (n *guardNetwork) checkBalances(timeoutSlots int, phones ...*testPhone) (slotCounts []int) {
+// queryBalances has each phone request its balance, and returns the sorted numbers of slots that the answers took.
+func (n *guardNetwork) queryBalances(timeoutSlots int, phones ...*testPhone) (slotCounts []int) {
 	n.t.Helper()
 	for _, phone := range phones {
 		n.Require(phone.RequestBalance())
@@ -106,7 +105,7 @@ func (n *guardNetwork) startPhones(getAccount func(index int) uint32) (phones []
 	return phones
 }
 
-func TestChecksAcrossARestartAndARestoreReachOneExit(t *testing.T) {
+func TestQueriesAcrossAReopeningAndARestoreReachOneExit(t *testing.T) {
 	runGuardNetwork(t, useShortDelays, func(n *guardNetwork) {
 		phone := n.connectPhone(0, lossless)
 		phone.payAndConfirm("list", buildList(30, 5)...)
@@ -122,7 +121,7 @@ func TestChecksAcrossARestartAndARestoreReachOneExit(t *testing.T) {
 				n.expectError(err, ErrReadingHistory)
 				n.WaitUntil("the latest list is read", time.Hour, func() bool { return !phone.GetHealth().IsReadingHistory })
 			}
-			n.checkBalances(10, phone)
+			n.queryBalances(10, phone)
 		}
 		n.takeGuard()
 	})
@@ -131,7 +130,7 @@ func TestChecksAcrossARestartAndARestoreReachOneExit(t *testing.T) {
 func TestEachAccountHasItsOwnGuard(t *testing.T) {
 	runGuardNetwork(t, nil, func(n *guardNetwork) {
 		phones, guards := n.startPhones(func(index int) uint32 { return uint32(index % accountCount) }), exitSet{}
-		n.checkBalances(10, phones...)
+		n.queryBalances(10, phones...)
 		for account := range uint32(min(len(phones), accountCount)) {
 			exits := n.takeQueryExits(account)
 			if len(exits) != 1 {
@@ -189,14 +188,14 @@ func TestFaultyGuardIsSkippedForOneRequest(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runGuardNetwork(t, test.adjust, func(n *guardNetwork) {
 				phones := n.startPhones(func(int) uint32 { return 0 })
-				n.checkBalances(40, phones[0])
+				n.queryBalances(40, phones[0])
 				guard := n.takeGuard()
 				validator, healthy := n.Validators[guard], phonenet.Validator{}
 				n.Update(func() {
 					healthy.RewriteAnswer = validator.RewriteAnswer
 					test.impair(validator)
 				})
-				slotCounts := n.checkBalances(6*test.maxSlots, phones...)
+				slotCounts := n.queryBalances(6*test.maxSlots, phones...)
 				promptCount, _ := slices.BinarySearch(slotCounts, test.maxSlots+1)
 				n.t.Logf("%d of %d answers took at most %d slots; median %d, maximum %d",
 					promptCount, len(phones), test.maxSlots, slotCounts[len(phones)/2], slices.Max(slotCounts))
@@ -208,7 +207,7 @@ func TestFaultyGuardIsSkippedForOneRequest(t *testing.T) {
 				})
 				time.Sleep(20 * slotLength)
 				n.takeQueryExits(0)
-				n.checkBalances(40, phones[0])
+				n.queryBalances(40, phones[0])
 				if next := n.takeGuard(); next != guard {
 					n.t.Errorf("the next check reached exit %d, expected the guard %d", next, guard)
 				}
@@ -221,7 +220,7 @@ func TestFaultyGuardIsSkippedForOneRequest(t *testing.T) {
 func TestGuardThatRepeatsAStatementIsSkipped(t *testing.T) {
 	runGuardNetwork(t, useShortDelays, func(n *guardNetwork) {
 		phone := n.connectPhone(0, lossless)
-		n.checkBalances(10, phone)
+		n.queryBalances(10, phone)
 		n.connectPhone(1, lossless).payAndConfirm("incoming", newOutput(0, 7))
 		time.Sleep(2 * slotLength)
 		guard := n.takeGuard()
@@ -256,7 +255,7 @@ func TestHaltAndOutageDoNotSkipTheGuard(t *testing.T) {
 			}
 			time.Sleep(8 * slotLength)
 			n.Update(func() { setFault(false) })
-			n.checkBalances(60, phones...)
+			n.queryBalances(60, phones...)
 			n.takeGuard()
 		}
 	})
@@ -276,7 +275,7 @@ func TestEntryThatWithholdsRepliesShowsAQueryToFewExits(t *testing.T) {
 			}
 		})
 		time.Sleep(5 * slotLength)
-		n.checkBalances(2000, phones...)
+		n.queryBalances(2000, phones...)
 		exitCount, queryingCount := 0, min(len(phones), accountCount)
 		for account := range uint32(queryingCount) {
 			exitCount += len(n.takeQueryExits(account))
@@ -289,7 +288,7 @@ func TestEntryThatWithholdsRepliesShowsAQueryToFewExits(t *testing.T) {
 }
 
 // The middle sees each packet's exit.
-func TestChecksTakeFreshExits(t *testing.T) {
+func TestQueriesTakeFreshExits(t *testing.T) {
 	runGuardNetwork(t, useShortDelays, func(n *guardNetwork) {
 		phone, packetCounts, total := n.connectPhone(0, lossless), map[int]int{}, 0
 		n.Update(func() {
@@ -305,7 +304,7 @@ func TestChecksTakeFreshExits(t *testing.T) {
 			}
 		})
 		for range 40 {
-			n.checkBalances(10, phone)
+			n.queryBalances(10, phone)
 		}
 		guard := n.takeGuard()
 		n.Update(func() {

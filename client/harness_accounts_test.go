@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/bilvana/mixledger/client/orderbook"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 )
 
 // replaceKey moves account 0 to a new key, and returns the new phone.

@@ -10,7 +10,7 @@ import (
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
-// testPhone is a Client that can be restarted on its store.
+// testPhone is a Client that can be reopened on its store.
 type testPhone struct {
 	*Client
 	n      *testNetwork

@@ -29,13 +29,18 @@ type testNetwork struct {
 	network *Network
 }
 
+// newCachedNetwork is NewNetwork with the chaintest.CachedScheme of simulated.
+func newCachedNetwork(simulated *phonenet.Network) *Network {
+	genesis, err := chain.DecodeGenesis(simulated.GenesisFile)
+	simulated.Require(err)
+	return newNetwork(genesis, simulated.Chain.CachedScheme)
+}
+
 // runOldNetwork calls test with a network of format 4.
 func runOldNetwork(t *testing.T, test func(n *testNetwork)) {
 	t.Helper()
 	phonenet.RunInFormat4(t, useShortDelays, func(t *testing.T, n *phonenet.Network) {
-		network, err := NewNetwork(n.GenesisFile)
-		n.Require(err)
-		test(&testNetwork{n, t, network})
+		test(&testNetwork{n, t, newCachedNetwork(n)})
 	})
 }
 
@@ -43,9 +48,7 @@ func runOldNetwork(t *testing.T, test func(n *testNetwork)) {
 func runNetwork(t *testing.T, entryCount int, adjust func(*chain.Parameters), test func(n *testNetwork)) {
 	t.Helper()
 	phonenet.Run(t, entryCount, adjust, func(t *testing.T, n *phonenet.Network) {
-		network, err := NewNetwork(n.GenesisFile)
-		n.Require(err)
-		test(&testNetwork{n, t, network})
+		test(&testNetwork{n, t, newCachedNetwork(n)})
 	})
 }
 
@@ -61,9 +64,7 @@ func runWithAccounts(t *testing.T, accountCount int, test func(n *testNetwork)) 
 	t.Helper()
 	t.Parallel()
 	phonenet.RunSeriallyWithAccounts(t, accountCount, useShortDelays, func(t *testing.T, n *phonenet.Network) {
-		network, err := NewNetwork(n.GenesisFile)
-		n.Require(err)
-		test(&testNetwork{n, t, network})
+		test(&testNetwork{n, t, newCachedNetwork(n)})
 	})
 }
 

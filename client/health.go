@@ -4,8 +4,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/bilvana/mixledger/internal/wallet/connection"
-	"github.com/bilvana/mixledger/internal/wallet/outbox"
+	"github.com/bilvana/mixledger/client/connection"
+	"github.com/bilvana/mixledger/client/outbox"
 )
 
 // rowsPerPacket is the number of rows of the largest usual size that fit a packet.
@@ -17,7 +17,7 @@ const maxOnePartAccounts = 511
 // GetHealth returns the state of the connection and the queue.
 func (c *Client) GetHealth() Health {
 	c.wallet.mutex.Lock()
-	queuedRowCount, failure := c.wallet.countOpenRows(), c.wallet.checkActive()
+	queuedRowCount, failure := c.wallet.history.countOpenRows(), c.wallet.checkActive()
 	unsentRowCount := queuedRowCount
 	for _, transaction := range c.wallet.book.Transactions {
 		unsentRowCount = max(unsentRowCount-transaction.CountRows(), 0)
@@ -25,8 +25,8 @@ func (c *Client) GetHealth() Health {
 	// The wallet's own rows can follow this many packets of other accounts.
 	carriedCount := min(c.wallet.carrier.countOpen(), outbox.MaxOwnWait)
 	needsHistory, isReplaced, isTakingOver := c.wallet.book.NeedsHistory(), c.wallet.book.IsReplaced, c.wallet.book.IsTakingOver()
-	isReading := c.wallet.isReadingList() && c.wallet.account.Reading.IsActive
-	accountCount := c.wallet.account.Balance.AccountCount
+	isReading := c.wallet.latestList.isReadingList() && c.wallet.latestList.Reading.IsActive
+	accountCount := c.wallet.balance.Proven.AccountCount
 	c.wallet.unlock()
 	status := c.connection.GetStatus()
 	health := Health{

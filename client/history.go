@@ -11,9 +11,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bilvana/mixledger/client/orderbook"
 	"github.com/bilvana/mixledger/internal/base/wire"
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 )
 
 // RepeatWindow is how long Config.KeepRepeatablePayments keeps a payment after its outcome, at least.
@@ -21,44 +22,51 @@ const RepeatWindow = time.Hour
 
 // paymentHistory indexes the payments, and holds those that have left the book.
 type paymentHistory struct {
+	config    *Config
+	genesis   *chain.Genesis
+	networkID string
+	wallClock wallClock
+	link      headerSource
+	batch     *recordBatch
+	book      *orderbook.Book
+	balance   *balanceTracker
+	reporter  *paymentReporter
+
 	byKey      map[string]*orderbook.Order // open and final
 	final      []*orderbook.Order          // by time of the outcome
 	usedKeys   map[string]prunedOutcome    // by record key
 	nextNumber uint64
 	finalCount uint64 // the highest Order.FinalNumber
+	// prunedOldNumber is the highest number of a payment that an earlier release has pruned.
+	prunedOldNumber uint64
 }
 
 // indexOrder adds a stored payment that was created age ago.
-func (w *wallet) indexOrder(order *orderbook.Order, age time.Duration) {
-	if w.history.nextNumber = max(w.history.nextNumber, order.Number+1); order.IsTakeover() {
+func (h *paymentHistory) indexOrder(order *orderbook.Order, age time.Duration) {
+	if h.nextNumber = max(h.nextNumber, order.Number+1); order.IsTakeover() {
 		return
 	}
-	if w.history.byKey[order.Key] = order; order.IsFinal() {
+	if h.byKey[order.Key] = order; order.IsFinal() {
 		return
 	}
-	w.addDeadline(age, func() {
-		order.IsOverdue = true
-		if Status(order.GetStored().Status).markOverdue() == StatusUnconfirmed && !w.book.IsReplaced {
-			w.notifyPayment(order)
-		}
-	})
+	h.reporter.watchDeadline(order, age)
 }
 
 // addFinal moves an order to the history. A final status without a proof gets the time of the latest one.
-func (w *wallet) addFinal(order *orderbook.Order) {
-	w.history.finalCount++
-	order.FinalNumber, order.FinalPhoneTime = w.history.finalCount, readWallClock(w.config)
+func (h *paymentHistory) addFinal(order *orderbook.Order) {
+	h.finalCount++
+	order.FinalNumber, order.FinalPhoneTime = h.finalCount, h.wallClock.readTime()
 	if order.FinalAt.IsZero() || order.HasRow(orderbook.StatusDismissed) {
-		order.FinalAt = w.getProvenTime()
+		order.FinalAt = h.getProvenTime()
 	}
-	w.history.final = append(w.history.final, order)
+	h.final = append(h.final, order)
 }
 
 // getProvenTime returns a certified time that has passed.
-func (w *wallet) getProvenTime() time.Time {
-	header, _ := w.link.GetLatestHeader()
-	times := []time.Time{w.config.Network.genesis.GetSlotStart(header.Slot), w.account.Balance.Time}
-	if final := w.history.final; len(final) > 0 {
+func (h *paymentHistory) getProvenTime() time.Time {
+	header, _ := h.link.GetLatestHeader()
+	times := []time.Time{h.genesis.GetSlotStart(header.Slot), h.balance.Proven.Time}
+	if final := h.final; len(final) > 0 {
 		times = append(times, final[len(final)-1].FinalAt)
 	}
 	return slices.MaxFunc(times, time.Time.Compare)
@@ -80,24 +88,24 @@ func getListKey(order *orderbook.Order) string { return cmp.Or(order.ListKey, or
 // buildRetentionFilter returns whether a final order that precedes recent stays. The latest list always does. The
 // age of any other must be RepeatWindow by the network's clock and by the phone's, which shows when the wallet learned
 // the outcome, unless it was set back.
-func (w *wallet) buildRetentionFilter(recent []*orderbook.Order) func(*orderbook.Order) bool {
+func (h *paymentHistory) buildRetentionFilter(recent []*orderbook.Order) func(*orderbook.Order) bool {
 	isRetained := make(map[string]bool) // by list, since an earlier release stored one as several payments
-	for _, order := range append(slices.Concat(recent, w.book.Orders), w.history.findLatestList(w.book.Orders)) {
+	for _, order := range append(slices.Concat(recent, h.book.Orders), h.findLatestList(h.book.Orders)) {
 		if order != nil {
 			isRetained[getListKey(order)] = true
 		}
 	}
 	filter := func(order *orderbook.Order) bool { return isRetained[getListKey(order)] }
-	if !w.config.KeepRepeatablePayments {
+	if !h.config.KeepRepeatablePayments {
 		return filter
 	}
-	provenTime, phoneTime, listKeys := w.getProvenTime(), readWallClock(w.config), make(map[string]bool)
-	for _, order := range slices.Backward(w.history.final) {
+	provenTime, phoneTime, listKeys := h.getProvenTime(), h.wallClock.readTime(), make(map[string]bool)
+	for _, order := range slices.Backward(h.final) {
 		if order.IsList {
 			listKeys[getListKey(order)] = true
 		}
 		age := min(provenTime.Sub(order.FinalAt), phoneTime.Sub(order.FinalPhoneTime).Abs())
-		if age < RepeatWindow || order.IsList && len(listKeys) <= w.config.HistoryLimit {
+		if age < RepeatWindow || order.IsList && len(listKeys) <= h.config.HistoryLimit {
 			isRetained[getListKey(order)] = true
 		}
 	}
@@ -105,16 +113,16 @@ func (w *wallet) buildRetentionFilter(recent []*orderbook.Order) func(*orderbook
 }
 
 // pruneHistory replaces the oldest final payments by keyed hashes of their idempotency keys, which stay for ever.
-func (w *wallet) pruneHistory() {
-	excess := len(w.history.final) - w.config.HistoryLimit
+func (h *paymentHistory) pruneHistory() {
+	excess := len(h.final) - h.config.HistoryLimit
 	if excess <= 0 {
 		return
 	}
-	pruned := slices.DeleteFunc(slices.Clone(w.history.final[:excess]), w.buildRetentionFilter(w.history.final[excess:]))
+	pruned := slices.DeleteFunc(slices.Clone(h.final[:excess]), h.buildRetentionFilter(h.final[excess:]))
 	for _, order := range pruned {
 		merged := order
 		if order.ListKey != "" {
-			merged, _ = w.mergeAttempts(order)
+			merged, _ = h.mergeAttempts(order)
 		}
 		var status Status
 		if !slices.ContainsFunc(merged.Rows, orderbook.Row.MayBePaid) && !merged.HasForgottenRow() {
@@ -122,67 +130,67 @@ func (w *wallet) pruneHistory() {
 		} else if !slices.ContainsFunc(order.Rows, func(row orderbook.Row) bool { return row.Status != orderbook.StatusConfirmed }) {
 			status = StatusConfirmed
 		}
-		w.stageUsedKey(order, prunedOutcome{Status: status})
+		h.stageUsedKey(order, prunedOutcome{Status: status})
 	}
-	w.removeOrders(pruned, nil)
+	h.removeOrders(pruned, nil)
 }
 
 // replaceOrders removes the earlier attempts of successor. Their other keys cannot be used again.
-func (w *wallet) replaceOrders(replaced []*orderbook.Order, successor *orderbook.Order) {
+func (h *paymentHistory) replaceOrders(replaced []*orderbook.Order, successor *orderbook.Order) {
 	for _, order := range replaced {
-		if w.book.RemoveOrder(order); order.Key != successor.Key {
-			w.stageUsedKey(order, prunedOutcome{SuccessorID: successor.ID})
+		if h.book.RemoveOrder(order); order.Key != successor.Key {
+			h.stageUsedKey(order, prunedOutcome{SuccessorID: successor.ID})
 		}
 	}
-	w.removeOrders(replaced, successor)
+	h.removeOrders(replaced, successor)
 }
 
-func (w *wallet) stageUsedKey(order *orderbook.Order, outcome prunedOutcome) {
-	usedKey := w.formatUsedKey(order.Key)
-	outcome.Digest = w.computeOrderDigest(order.Key, order.PayoutID, ledger.SortOutputs(order.ListOutputs()))
-	w.stage(usedKey, encodeRecord(usedKeyRecord{order.Number, outcome}))
-	w.history.usedKeys[usedKey] = outcome
-	delete(w.history.byKey, order.Key)
+func (h *paymentHistory) stageUsedKey(order *orderbook.Order, outcome prunedOutcome) {
+	usedKey := h.formatUsedKey(order.Key)
+	outcome.Digest = h.computeOrderDigest(order.Key, order.PayoutID, ledger.SortOutputs(order.ListOutputs()))
+	h.batch.stage(usedKey, encodeRecord(usedKeyRecord{order.Number, outcome}))
+	h.usedKeys[usedKey] = outcome
+	delete(h.byKey, order.Key)
 }
 
 // removeOrders deletes the records of orders, and the receipts that neither another order nor successor needs.
-func (w *wallet) removeOrders(orders []*orderbook.Order, successor *orderbook.Order) {
+func (h *paymentHistory) removeOrders(orders []*orderbook.Order, successor *orderbook.Order) {
 	if len(orders) == 0 {
 		return
 	}
-	w.history.removeFinal(orders...)
+	h.removeFinal(orders...)
 	for _, order := range orders {
-		w.stage(formatRecordKey(paymentPrefix, order.Number), nil)
+		h.batch.stage(formatRecordKey(paymentPrefix, order.Number), nil)
 	}
-	if w.config.DiscardReceipts {
+	if h.config.DiscardReceipts {
 		return
 	}
-	retained := slices.Concat(w.history.final, w.book.Orders)
+	retained := slices.Concat(h.final, h.book.Orders)
 	if successor != nil {
 		retained = append(retained, successor)
 	}
 	retainedIDs := listTransactionIDs(retained...)
 	for _, id := range listTransactionIDs(orders...) {
 		if !slices.Contains(retainedIDs, id) {
-			w.stage(receiptPrefix+id, nil)
+			h.batch.stage(receiptPrefix+id, nil)
 		}
 	}
 }
 
 // checkUsedKey returns an error if a payment that has left the history had the key of order.
-func (w *wallet) checkUsedKey(order Order) error {
-	if len(w.history.usedKeys) == 0 {
+func (h *paymentHistory) checkUsedKey(order Order) error {
+	if len(h.usedKeys) == 0 {
 		return nil
 	}
 	hasDigest := func(digest string, rows []ledger.Output) bool { // Earlier releases did not sort the rows.
-		return digest == w.computeOrderDigest(order.Key, order.PayoutID, rows) ||
-			digest == w.computeOrderDigest(order.Key, order.PayoutID, ledger.SortOutputs(rows))
+		return digest == h.computeOrderDigest(order.Key, order.PayoutID, rows) ||
+			digest == h.computeOrderDigest(order.Key, order.PayoutID, ledger.SortOutputs(rows))
 	}
-	switch outcome, found := w.history.usedKeys[w.formatUsedKey(order.Key)]; {
+	switch outcome, found := h.usedKeys[h.formatUsedKey(order.Key)]; {
 	case !found:
 		return nil
 	case outcome.SuccessorID != nil:
-		return w.newSuccessorError(outcome, ErrAlreadyFinal)
+		return h.newSuccessorError(outcome, ErrAlreadyFinal)
 	case outcome.Digest != "" && !hasDigest(outcome.Digest, convertOutputs(order.Outputs)):
 		return fmt.Errorf("%w (%w)", ErrKeyReused, ErrAlreadyFinal)
 	case outcome.Status == StatusConfirmed:
@@ -194,8 +202,8 @@ func (w *wallet) checkUsedKey(order Order) error {
 }
 
 // newSuccessorError returns an *OtherKeyError if the history has the successor of outcome, and otherwise prunedErr.
-func (w *wallet) newSuccessorError(outcome prunedOutcome, prunedErr error) error {
-	for _, order := range w.listOrders() {
+func (h *paymentHistory) newSuccessorError(outcome prunedOutcome, prunedErr error) error {
+	for _, order := range h.listOrders() {
 		if outcome.SuccessorID != nil && bytes.Equal(order.ID, outcome.SuccessorID) {
 			return &OtherKeyError{order.Key, prunedErr}
 		}
@@ -203,9 +211,9 @@ func (w *wallet) newSuccessorError(outcome prunedOutcome, prunedErr error) error
 	return prunedErr
 }
 
-// computeOrderDigest covers the key, so that a search over rows must guess that too.
-func (w *wallet) computeOrderDigest(key string, payoutID []byte, rows []ledger.Output) string {
-	return w.formatHashedKey("", appendRows(wire.AppendSized(wire.AppendSized(nil, []byte(key)), payoutID), rows))
+// computeOrderDigest includes the key, so that a search over rows must guess that too.
+func (h *paymentHistory) computeOrderDigest(key string, payoutID []byte, rows []ledger.Output) string {
+	return h.formatHashedKey("", appendRows(wire.AppendSized(wire.AppendSized(nil, []byte(key)), payoutID), rows))
 }
 
 func appendRows(data []byte, rows []ledger.Output) []byte {
@@ -215,14 +223,14 @@ func appendRows(data []byte, rows []ledger.Output) []byte {
 	return data
 }
 
-func (w *wallet) formatHashedKey(prefix string, data []byte) string {
-	hash := hmac.New(sha256.New, []byte(w.account.NetworkID))
+func (h *paymentHistory) formatHashedKey(prefix string, data []byte) string {
+	hash := hmac.New(sha256.New, []byte(h.networkID))
 	hash.Write(data)
 	return prefix + hex.EncodeToString(hash.Sum(nil)[:12])
 }
 
-func (w *wallet) formatUsedKey(idempotencyKey string) string {
-	return w.formatHashedKey(usedKeyPrefix, []byte(idempotencyKey))
+func (h *paymentHistory) formatUsedKey(idempotencyKey string) string {
+	return h.formatHashedKey(usedKeyPrefix, []byte(idempotencyKey))
 }
 
 // listTransactionIDs returns the distinct ids of the transactions that hold the orders' rows.
@@ -236,4 +244,69 @@ func listTransactionIDs(orders ...*orderbook.Order) (ids []string) {
 		}
 	}
 	return ids
+}
+
+// mergeAttempts returns order with the rows of every payment that an earlier release made for its list, and those payments.
+func (h *paymentHistory) mergeAttempts(order *orderbook.Order) (merged *orderbook.Order, attempts []*orderbook.Order) {
+	merged = new(orderbook.Order)
+	*merged = *order
+	merged.Rows = nil
+	for _, other := range h.listOrders() {
+		if getListKey(other) == getListKey(order) {
+			merged.Rows, attempts = append(merged.Rows, other.Rows...), append(attempts, other)
+			merged.IsList, merged.OutcomeEnd = merged.IsList || other.IsList, max(merged.OutcomeEnd, other.OutcomeEnd)
+		}
+	}
+	return merged, attempts
+}
+
+// findLatestList returns the last list that was entered, of the final and the open orders, or nil.
+func (h *paymentHistory) findLatestList(open []*orderbook.Order) (latest *orderbook.Order) {
+	for _, order := range slices.Concat(h.final, open) {
+		if order.IsList && (latest == nil || order.Number > latest.Number) {
+			latest = order
+		}
+	}
+	return latest
+}
+
+func (h *paymentHistory) newUnknownKeyError(key string) error {
+	if outcome, found := h.usedKeys[h.formatUsedKey(key)]; found {
+		return h.newSuccessorError(outcome, ErrPruned)
+	}
+	return ErrUnknownPayment
+}
+
+// listOrders returns the open and the final orders by number.
+func (h *paymentHistory) listOrders() []*orderbook.Order {
+	return sortPayments(h.final, h.book.Orders)
+}
+
+func sortPayments(final, open []*orderbook.Order) []*orderbook.Order {
+	orders := slices.DeleteFunc(slices.Concat(final, open), (*orderbook.Order).IsTakeover)
+	slices.SortFunc(orders, func(a, b *orderbook.Order) int { return cmp.Compare(a.Number, b.Number) })
+	return orders
+}
+
+func (h *paymentHistory) countOpenRows() (count int) {
+	for _, order := range h.book.Orders {
+		for index := range order.Rows {
+			if !order.Rows[index].Status.IsFinal() && !order.IsTakeover() {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+// findCodePayment returns the order of which transaction is a code, or nil.
+func (h *paymentHistory) findCodePayment(transaction ledger.Transaction, contents *ledger.UnsignedTransaction) *orderbook.Order {
+	id := transaction.ComputeID().String()
+	for _, order := range h.listOrders() {
+		hasOrderID := len(contents.Orders) == 1 && bytes.Equal(contents.Orders[0].ID[:], order.ID)
+		if order.CodeID == id || hasOrderID || len(order.Rows) == 1 && order.Rows[0].TransactionID == id {
+			return order
+		}
+	}
+	return nil
 }

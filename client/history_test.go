@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bilvana/mixledger/client/orderbook"
 	"github.com/bilvana/mixledger/internal/lab/phonenet"
-	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 )
 
 func openOfflineClient(t testing.TB, network *Network, store Store) *Client {
@@ -68,7 +68,7 @@ func payListOf250Rows(t *testing.T, isRepeat bool, slotCount time.Duration) {
 func TestIncomingPaymentsHaveTheirBlocksTimes(t *testing.T) {
 	runWithEachAccountCount(t, func(n *testNetwork) {
 		time.Sleep(2 * slotLength) // The balance is from a block after genesis.
-		payer, online := n.connectPhone(0, lossless).checkBalance(), n.connectPhone(1, lossless)
+		payer, online := n.connectPhone(0, lossless).queryBalance(), n.connectPhone(1, lossless)
 		payer.pay("p", newOutput(1, 5), newOutput(2, 5))
 		payer.waitForStatus("p", StatusConfirmed, settleTimeout)
 		paidAt := payer.GetBalance().Time
@@ -116,7 +116,7 @@ func TestReceiptDisclosesNoOtherPaymentOfItsTransaction(t *testing.T) {
 	})
 }
 
-func TestHistoryKeepsTheOrderOfOutcomesAcrossARestart(t *testing.T) {
+func TestHistoryKeepsTheOrderOfOutcomesAcrossAReopening(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone := n.newPhone(0, lossless)
 		phone.config.HistoryLimit = 2

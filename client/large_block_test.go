@@ -37,11 +37,11 @@ func (n *testNetwork) fillBlocks() {
 }
 
 // An own payment executes between the two parts of the statement, and the confirmations have no sealed balance.
-func TestBalanceCheckOfABusyWalletInLargeBlocksGetsTheNewBalance(t *testing.T) {
+func TestBalanceQueryOfABusyWalletInLargeBlocksGetsTheNewBalance(t *testing.T) {
 	const arrivalAmount, maxSlotCount = 50_000, 20
 	runWithAccounts(t, largeAccountCount, func(n *testNetwork) {
 		time.Sleep(2 * slotLength)
-		seller := n.connectPhone(0, lossless).checkBalance()
+		seller := n.connectPhone(0, lossless).queryBalance()
 		n.connectPhone(1, lossless).payAndConfirm("arrival", newOutput(0, arrivalAmount))
 		arrivalHeight := n.State.GetSummary().Height
 		n.AdvanceToOffset(slotLength / 2)
@@ -64,7 +64,7 @@ func TestBalanceCheckOfABusyWalletInLargeBlocksGetsTheNewBalance(t *testing.T) {
 func TestStatementOfHeightZeroOpensSealedBalances(t *testing.T) {
 	runWithAccounts(t, largeAccountCount, func(n *testNetwork) {
 		n.Update(func() { n.IsHalted = true })
-		seller := n.connectPhone(0, lossless).checkBalance()
+		seller := n.connectPhone(0, lossless).queryBalance()
 		if height := seller.GetBalance().Height; height != 0 {
 			n.t.Fatalf("the statement has height %d, expected 0", height)
 		}

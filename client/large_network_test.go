@@ -287,7 +287,7 @@ func TestCopyWithAnOpenCodeOfALargeNetworkStopsAfterItsConfirmation(t *testing.T
 
 func TestSellerOfALargeNetworkWhoIsPaidInEveryBlockGetsItsAnswers(t *testing.T) {
 	runLargeNetwork(t, func(n *largeNetwork) {
-		seller := n.connectPhone(21, lossless).checkBalance()
+		seller := n.connectPhone(21, lossless).queryBalance()
 		for _, request := range []func() error{seller.RequestIncoming, seller.RequestIncoming, seller.RequestBalance, seller.RequestIncoming} {
 			n.Require(errors.Join(request(), seller.RequestIncoming()))
 			n.WaitUntil("the request is answered", 8*slotLength, func() bool { return !seller.GetBalance().QueryPending })
@@ -301,7 +301,7 @@ func TestBusySellerOfALargeNetworkCatchesUp(t *testing.T) {
 	for _, paymentsPerSlot := range []int{2, 3, 5} {
 		t.Run(fmt.Sprint(paymentsPerSlot, " payments a slot"), func(t *testing.T) {
 			runLargeNetwork(t, func(n *largeNetwork) {
-				seller, buyer := n.connectPhone(1, lossless).checkBalance(), n.connectPhone(0, lossless)
+				seller, buyer := n.connectPhone(1, lossless).queryBalance(), n.connectPhone(0, lossless)
 				n.AdvanceToOffset(0)
 				var lags []int
 				for slot := range 30 {
@@ -317,7 +317,7 @@ func TestBusySellerOfALargeNetworkCatchesUp(t *testing.T) {
 						}
 					}
 					account, _ := n.State.GetAccount(1)
-					readCount := readWallet(seller, func(w *wallet) uint64 { return w.account.IncomingCount })
+					readCount := readWallet(seller, func(w *wallet) uint64 { return w.incoming.ReadCount })
 					lags = append(lags, int(account.Received.Count-readCount)/paymentsPerSlot)
 				}
 				if slices.Max(lags) > 8 || slices.Max(lags[22:]) > 1 {

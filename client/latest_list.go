@@ -1,13 +1,12 @@
 package client
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/bilvana/mixledger/client/orderbook"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 )
 
 // disclosureRequestCount is the number of requests for a page from which an answer may omit transactions. Every exit
@@ -59,111 +58,47 @@ type readingState struct {
 	IsActive bool `json:"active,omitempty"`
 }
 
-// prepareNewKey completes added, whose key the wallet has not used.
-func (w *wallet) prepareNewKey(added *attempt, order Order, isRetry bool) error {
-	w.book.PrepareFirstAttempt(added.Order, order.IsRepeat)
-	if !added.IsList {
-		return nil
-	}
-	for _, other := range w.listOrders() {
-		if bytes.Equal(other.ID, added.ID) { // It continues an earlier wallet's list with this key.
-			return w.prepareSuccessor(added, other, isRetry)
-		}
-	}
-	if order.IsRepeat {
-		return nil
-	}
-	own, latest, isIncomplete := w.history.findLatestList(w.book.Orders), new(orderbook.Order), false
-	switch reader := w.listReader; {
-	case reader == nil && (!w.book.Synchronized || w.account.NeedsLatestList), reader != nil && !reader.IsFinished:
-		return w.startListReading()
-	case reader != nil:
-		own, latest, isIncomplete = nil, reader.GetList(w.book.Base.Count), reader.IsIncomplete
-	case own != nil:
-		latest, _ = w.mergeAttempts(own)
-	}
-	latestKey := latest.Key
-	if own == nil && latest.ID != nil {
-		latestKey = orderbook.FormatListKey(latest.ID)
-	}
-	switch rowCount := countSharedRows(added.Order, latest); {
-	case !order.ContinuesLatestList && !bytes.Equal(added.ID, latest.ID):
-		isUnderPayouts := len(added.PayoutID) > 0 && len(latest.PayoutID) > 0 // The ledger pays each payout's rows once.
-		if isIncomplete || rowCount > 0 && !isUnderPayouts {
-			return &LatestListError{latestKey, latest.CreatedAt, rowCount, isIncomplete}
-		}
-	case len(latest.Rows) == 0 || isIncomplete && latest.ID == nil:
-		return ErrNoLatestList
-	case latestKey != "" && !bytes.Equal(added.ID, latest.ID):
-		// The ledger would not know a second key, so a restored wallet would pay the list again under it.
-		return &OtherKeyError{Key: latestKey}
-	default:
-		w.book.PrepareLaterAttempt(added.Order, latest, isRetry)
-	}
-	return nil
+// latestListRecord is the part of a latestListTracker that the accountRecord stores.
+type latestListRecord struct {
+	Reading readingState `json:"reading,omitzero"`
+	// NeedsLatestList is set while the account may have a later list than the wallet's own.
+	NeedsLatestList bool `json:"needs_latest_list,omitempty"`
 }
 
-func countSharedRows(order, latest *orderbook.Order) (count int) {
-	isListed := make(map[uint32]bool, len(latest.Rows))
-	for _, row := range latest.Rows {
-		isListed[row.Recipient] = true
-	}
-	for _, row := range order.Rows {
-		if isListed[row.Recipient] {
-			count++
-		}
-	}
-	return count
-}
+// latestListTracker reads the account's latest list from the ledger, if another wallet may have paid it.
+type latestListTracker struct {
+	batch *recordBatch
+	book  *orderbook.Book
+	fork  *forkDetector
 
-// findLatestList returns the last list that was entered, of the final and the open orders, or nil.
-func (h *paymentHistory) findLatestList(open []*orderbook.Order) (latest *orderbook.Order) {
-	for _, order := range slices.Concat(h.final, open) {
-		if order.IsList && (latest == nil || order.Number > latest.Number) {
-			latest = order
-		}
-	}
-	return latest
-}
-
-// startListReading returns ErrReadingHistory, unless storage fails. The takeover comes first, so that no other wallet
-// can start a list after the reading.
-func (w *wallet) startListReading() error {
-	if w.listReader == nil {
-		w.setListReading(new(orderbook.ListReader))
-	}
-	w.stageAccount()
-	w.account.Reading.IsActive = true
-	w.hurryTakeover()
-	if err := w.commit(); err != nil {
-		return err
-	}
-	return ErrReadingHistory
+	latestListRecord
+	// listReader is nil unless the wallet is reading the account's latest list, or has read it and entered none since.
+	listReader *orderbook.ListReader
 }
 
 // setListReading stores reader. nil means that the wallet's own latest list is the account's.
-func (w *wallet) setListReading(reader *orderbook.ListReader) {
+func (l *latestListTracker) setListReading(reader *orderbook.ListReader) {
 	if reader != nil {
-		w.stage(latestListKey, encodeRecord(reader))
-	} else if w.listReader != nil {
-		w.stage(latestListKey, nil)
+		l.batch.stage(latestListKey, encodeRecord(reader))
+	} else if l.listReader != nil {
+		l.batch.stage(latestListKey, nil)
 	}
-	w.listReader, w.account.NeedsLatestList = reader, reader != nil
+	l.listReader, l.NeedsLatestList = reader, reader != nil
 }
 
-func (w *wallet) isReadingList() bool {
-	return w.listReader != nil && !w.listReader.IsFinished && !w.book.IsReplaced
+func (l *latestListTracker) isReadingList() bool {
+	return l.listReader != nil && !l.listReader.IsFinished && !l.book.IsReplaced
 }
 
 // canReadList reports whether the next page of the latest list can be requested.
-func (w *wallet) canReadList() bool {
-	return w.isReadingList() && w.book.Synchronized && !w.book.IsTakingOver()
+func (l *latestListTracker) canReadList() bool {
+	return l.isReadingList() && l.book.Synchronized && !l.book.IsTakingOver()
 }
 
 // advanceListReading takes a verified page of the sent history. end is that of a new statement, or nil.
-func (w *wallet) advanceListReading(page *ledger.Page, end *ledger.Checkpoint) {
-	reader, reading := w.listReader, &w.account.Reading
-	if !w.canReadList() {
+func (l *latestListTracker) advanceListReading(page *ledger.Page, end *ledger.Checkpoint) {
+	reader, reading := l.listReader, &l.Reading
+	if !l.canReadList() {
 		return
 	}
 	if end != nil {
@@ -171,26 +106,26 @@ func (w *wallet) advanceListReading(page *ledger.Page, end *ledger.Checkpoint) {
 	}
 	isWithheld := func(entry ledger.SentEntry) bool { return entry.Transaction == nil && !entry.IsFormat1 }
 	isDisclosed := reading.RequestCount >= disclosureRequestCount || !slices.ContainsFunc(page.Sent, isWithheld)
-	if len(page.Sent) > 0 && isDisclosed && page.Verify(reader.Cursor) && w.holdSentPage(page) == nil {
+	if len(page.Sent) > 0 && isDisclosed && page.Verify(reader.Cursor) && l.fork.holdSentPage(page) == nil {
 		if page.Start.Count < reader.UnreadCount { // A repeated page may only lead to the same false hint.
 			reading.RequestCount = 0
 		}
 		reader.ReadPage(page)
 	}
-	w.stageAccount()
-	w.setListReading(reader)
+	l.batch.stageAccount()
+	l.setListReading(reader)
 }
 
 // countListRequest counts a query for the latest list. After one timeout it drops the last exit's hint, and after two
 // it ends the reading.
-func (w *wallet) countListRequest() {
-	reader, reading := w.listReader, &w.account.Reading
+func (l *latestListTracker) countListRequest() {
+	reader, reading := l.listReader, &l.Reading
 	switch reading.RequestCount++; reading.RequestCount {
 	case pageTimeoutPackets:
 		reader.Cursor = reader.PreviousCursor
 	case 2 * pageTimeoutPackets:
 		reader.Abandon()
 	}
-	w.stageAccount()
-	w.setListReading(reader)
+	l.batch.stageAccount()
+	l.setListReading(reader)
 }

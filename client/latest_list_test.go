@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bilvana/mixledger/client/orderbook"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 )
 
 // payList enters the same two rows under each key, and does not answer the question about the latest list.
@@ -311,7 +311,7 @@ func TestStaleCopyStopsBeforeItSignsAList(t *testing.T) {
 			phone.executeUninferableCodes(12)
 			phone.n.Require(phone.start().RequestBalance())
 			phone.n.WaitUntil("the scan has started", recoveryTimeout, func() bool {
-				return readWallet(phone, func(w *wallet) bool { return w.queries.scan != nil })
+				return readWallet(phone, func(w *wallet) bool { return w.scanner.scan != nil })
 			})
 		},
 		"earlier proof": func(phone *testPhone) { phone.carryQuery(phone.n.connectPhone(1, lossless), phone.SignBalanceCode) },
@@ -335,7 +335,7 @@ func TestStaleCopyStopsBeforeItSignsAList(t *testing.T) {
 // Two copies that both have a new proof can each pay one file under a key of their own. The second then stops.
 func TestLimitRunningCopiesPayOneListUnderTwoKeys(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-		first, second := n.connectPhone(0, lossless).checkBalance(), n.connectPhone(0, lossless).checkBalance()
+		first, second := n.connectPhone(0, lossless).queryBalance(), n.connectPhone(0, lossless).queryBalance()
 		time.Sleep(2 * slotLength)
 		first.signUncarriedCodes(1)
 		first.payList("first")
@@ -365,7 +365,7 @@ func TestOwnPaymentsDoNotStarveAList(t *testing.T) {
 	})
 }
 
-func TestEstimateIncludesTheCheckOfAList(t *testing.T) {
+func TestEstimateIncludesTheQueryForAList(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone := n.connectPhone(0, lossless)
 		time.Sleep(2 * slotLength)
@@ -399,7 +399,7 @@ func TestListIsPaidInSessionsOfOnePacketBetweenOutages(t *testing.T) {
 }
 
 // Rejected rows cannot be inferred, so each lost answer leaves an own entry unexplained.
-func TestLostAnswersCauseNoFurtherCheckOfAList(t *testing.T) {
+func TestLostAnswersCauseNoFurtherQueryForAList(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone := n.connectPhone(0, lossless)
 		rows := slices.Repeat([]Output{newOutput(1, 1), newOutput(accountCount, 1)}, 1000)
@@ -424,7 +424,7 @@ func TestLostAnswersCauseNoFurtherCheckOfAList(t *testing.T) {
 	})
 }
 
-func TestRescannedBalanceAnswerDoesNotCheckAList(t *testing.T) {
+func TestRescannedBalanceAnswerDoesNotReleaseAList(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone := n.openOfflinePhone(0)
 		code, err := phone.SignBalanceCode()

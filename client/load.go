@@ -2,19 +2,19 @@ package client
 
 import (
 	"cmp"
-	"crypto/ed25519"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 
+	"github.com/bilvana/mixledger/client/internal/filestore"
+	"github.com/bilvana/mixledger/client/orderbook"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 )
 
 // loader collects the records from which the book is built.
 type loader struct {
-	*wallet
+	wallet       *wallet
 	record       accountRecord
 	orders       []*orderbook.Order
 	transactions []*orderbook.Transaction
@@ -23,15 +23,13 @@ type loader struct {
 // load fills w from records, and stores what an upgrade or a replaced key has changed.
 func (w *wallet) load(records map[string][]byte) error {
 	credentials, networkID := &w.config.Credentials, w.config.Network.ID()
-	w.key = ed25519.NewKeyFromSeed(credentials.AccountSeed[:])
-	w.history = paymentHistory{byKey: map[string]*orderbook.Order{}, usedKeys: map[string]prunedOutcome{}}
 	changes, err := upgradeRecords(records, w.key)
 	if err != nil {
 		return err
 	}
 	if len(changes) > 0 {
-		records, w.changes = maps.Clone(records), changes
-		applyChanges(records, changes)
+		records, w.batch.changes = maps.Clone(records), changes
+		filestore.ApplyChanges(records, changes)
 	}
 	l := loader{wallet: w}
 	l.record.NetworkID, l.record.Number, l.record.Synchronized = networkID, credentials.Account, !credentials.Restored
@@ -47,65 +45,73 @@ func (w *wallet) load(records map[string][]byte) error {
 		return fmt.Errorf("client: store belongs to account %d, but Credentials.Account is %d",
 			l.record.Number, credentials.Account)
 	}
-	w.account = l.record.accountState
-	w.account.DebitLog = cmp.Or(w.account.DebitLog, &debitLog{FirstIndex: l.record.ProvenCount})
+	l.record.DebitLog = cmp.Or(l.record.DebitLog, &debitLog{FirstIndex: l.record.ProvenCount})
+	w.loadAccountRecord(l.record)
 	w.deriveVolatileState()
-	config := orderbook.Config{
-		ChainID: w.config.Network.genesis.ID(), Key: w.key, Outbox: &w.outbox, EncodeCode: w.encodePaymentCode,
-		IsKeyGenerated: credentials.IsSeedGenerated,
-	}
-	if w.book, err = orderbook.Load(config, l.record.Account, l.orders, l.transactions); err != nil {
+	if err := w.book.Load(l.record.Account, l.orders, l.transactions); err != nil {
 		return fmt.Errorf("%w: %w", ErrStoreCorrupt, err)
 	}
-	w.book.SetBalance(0, w.account.Balance.Amount)
-	w.loadOnlineTime()
-	w.scheduleTakeover()
-	w.expireLoadedDeadlines()
+	w.book.SetBalance(0, w.balance.Proven.Amount)
+	w.outage.loadOnlineTime()
+	w.orders.scheduleTakeover()
+	w.deadlines.expireLoadedDeadlines()
 	return w.commit()
 }
 
-func (w *wallet) deriveVolatileState() {
-	account := &w.account
-	w.deadlines.sortPending()
-	w.packets.turn, w.outbox.NextGroup = w.packets.storedTurn, w.packets.storedTurn.NextGroup
-	viewKey, found := strings.CutPrefix(string(account.ViewKey), string(w.key[ed25519.SeedSize:]))
-	if found && len(viewKey) == len(ledger.ViewKey{}) {
-		w.setViewKey(ledger.ViewKey([]byte(viewKey)), 0)
-	} else {
-		account.ViewKey = nil
+// loadAccountRecord gives each component its fields of record, except the book.
+func (w *wallet) loadAccountRecord(record accountRecord) {
+	w.scanner.needsScan, w.latestList.latestListRecord = record.NeedsScan, record.latestListRecord
+	w.history.prunedOldNumber, w.outage.onlineRecord = record.PrunedOldNumber, record.onlineRecord
+	w.commitTime, w.balance.balanceRecord = record.CommitTime, record.balanceRecord
+	w.incoming.incomingRecord, w.carrier.removedSaleHeight = record.incomingRecord, record.RemovedSaleHeight
+	w.viewKeys.loadViewKey(record.viewKeyRecord)
+}
+
+// buildAccountRecord inverts loadAccountRecord.
+func (w *wallet) buildAccountRecord() accountRecord {
+	return accountRecord{
+		w.book.Account, w.history.networkID, w.scanner.needsScan, w.latestList.latestListRecord, w.history.prunedOldNumber,
+		w.outage.onlineRecord, w.commitTime, w.balance.balanceRecord, w.viewKeys.viewKeyRecord, w.incoming.incomingRecord,
+		w.carrier.removedSaleHeight,
 	}
-	account.Reading.IsActive = false // A query at the start of a session would identify the phone.
+}
+
+func (w *wallet) deriveVolatileState() {
+	w.deadlines.sortPending()
+	w.requests.turn, w.outbox.NextGroup = w.requests.storedTurn, w.requests.storedTurn.NextGroup
+	w.latestList.Reading.IsActive = false // A query at the start of a session would identify the phone.
 	w.history.sortFinal()
-	w.clock.addAnchor(clockAnchor{account.Balance.Height, w.config.Network.genesis.GetSlot(account.Balance.Time)})
-	for index := range w.incoming {
-		if w.incoming[index].Time.IsZero() {
-			w.setIncomingTime(&w.incoming[index])
+	w.blockClock.addAnchor(clockAnchor{w.balance.Proven.Height, w.config.Network.genesis.GetSlot(w.balance.Proven.Time)})
+	for index := range w.incoming.payments {
+		if w.incoming.payments[index].Time.IsZero() {
+			w.incoming.setIncomingTime(&w.incoming.payments[index])
 		}
 	}
 }
 
 func (l *loader) loadRecord(key string, data []byte) error {
+	w := l.wallet
 	switch {
 	case key == accountKey:
 		return decodeRecord(key, data, &l.record)
 	case key == incomingKey:
-		return decodeRecord(key, data, &l.incoming)
+		return decodeRecord(key, data, &w.incoming.payments)
 	case key == transitionsKey:
-		return l.loadTransitions(data)
+		return w.codes.loadTransitions(data)
 	case key == clockKey:
-		return decodeRecord(key, data, &l.clock)
+		return decodeRecord(key, data, w.blockClock)
 	case key == scanKey || strings.HasPrefix(key, carriedScanPrefix):
-		l.loadScan(key, data)
+		w.scanStore.loadScan(key, data)
 	case key == partsKey:
-		l.loadParts(data)
+		w.parts.loadParts(data)
 	case key == turnKey:
-		return decodeRecord(key, data, &l.packets.storedTurn)
+		return decodeRecord(key, data, &w.requests.storedTurn)
 	case key == latestListKey:
-		return decodeRecord(key, data, &l.listReader)
+		return decodeRecord(key, data, &w.latestList.listReader)
 	case strings.HasPrefix(key, paymentPrefix):
 		return l.loadOrder(key, data)
 	case strings.HasPrefix(key, carriedPrefix):
-		return l.loadCarried(key, data)
+		return w.carrier.loadCarried(key, data)
 	case strings.HasPrefix(key, transactionPrefix):
 		transaction := new(orderbook.Transaction)
 		l.transactions = append(l.transactions, transaction)
@@ -113,20 +119,21 @@ func (l *loader) loadRecord(key string, data []byte) error {
 	case strings.HasPrefix(key, usedKeyPrefix):
 		var used usedKeyRecord
 		err := decodeRecord(key, data, &used)
-		l.history.usedKeys[key], l.history.nextNumber = used.prunedOutcome, max(l.history.nextNumber, used.Number+1)
+		w.history.usedKeys[key], w.history.nextNumber = used.prunedOutcome, max(w.history.nextNumber, used.Number+1)
 		return err
 	}
 	return nil
 }
 
 func (l *loader) loadOrder(key string, data []byte) error {
+	w := l.wallet
 	order := new(orderbook.Order)
 	if err := decodeRecord(key, data, order); err != nil {
 		return err
 	}
 	hasInvalidPayout := len(order.PayoutID) != 0 && len(order.PayoutID) != len(ledger.PayoutID{})
 	hasInvalidID := !order.IsTakeover() && (len(order.ID) != len(ledger.OrderID{}) || ledger.OrderID(order.ID) == ledger.OrderID{})
-	if order.Number < l.history.nextNumber || hasInvalidPayout || hasInvalidID {
+	if order.Number < w.history.nextNumber || hasInvalidPayout || hasInvalidID {
 		return fmt.Errorf("%w: record %q has an invalid number, payout id or order id", ErrStoreCorrupt, key)
 	}
 	isInvalid := func(row orderbook.Row) bool { return !isValidAmount(row.Amount) || row.Offset > ledger.MaxAmount }
@@ -135,10 +142,10 @@ func (l *loader) loadOrder(key string, data []byte) error {
 		return fmt.Errorf("%w: record %q has invalid rows", ErrStoreCorrupt, key)
 	}
 	if order.IsFinal() {
-		l.history.final, l.history.finalCount = append(l.history.final, order), max(l.history.finalCount, order.FinalNumber)
+		w.history.final, w.history.finalCount = append(w.history.final, order), max(w.history.finalCount, order.FinalNumber)
 	} else {
 		l.orders = append(l.orders, order)
 	}
-	l.indexOrder(order, l.config.WallClock().Sub(order.CreatedAt))
+	w.history.indexOrder(order, w.config.WallClock().Sub(order.CreatedAt))
 	return nil
 }

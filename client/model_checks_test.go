@@ -3,8 +3,8 @@ package client
 import (
 	"slices"
 
+	"github.com/bilvana/mixledger/client/orderbook"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 )
 
 // executedRow is one outcome of a debt.
@@ -129,7 +129,7 @@ func (m *accountModel) checkLedger() {
 // observeWallet requires that the wallet stops at another's entry, and that every final status which it shows is true.
 func (m *accountModel) observeWallet(w *modelWallet) {
 	t, book := m.ledger.t, w.wallet.book
-	if w.wallet.failure != nil {
+	if w.wallet.getFailure() != nil {
 		return
 	}
 	if book.TakeoverSequence > 0 && !slices.Contains(m.takeovers, book.TakeoverSequence) {

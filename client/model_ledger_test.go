@@ -9,14 +9,14 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/bilvana/mixledger/client/connection"
+	"github.com/bilvana/mixledger/client/orderbook"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/chain/chaintest"
 	"github.com/bilvana/mixledger/internal/lab/phonenet"
 	"github.com/bilvana/mixledger/internal/ledger"
 	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
-	"github.com/bilvana/mixledger/internal/wallet/connection"
-	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 )
 
 // The model test runs wallets against the real ledger state without a mixnet, so a case can have thousands of entries.
@@ -112,12 +112,12 @@ func (l *modelLedger) GetScheduledTime() time.Duration {
 func (l *modelLedger) GetNetworkTime() time.Time {
 	return l.genesis.GetSlotStart(uint64(len(l.blocks)))
 }
-func (l *modelLedger) GetFirstSessionTime() time.Time { return time.Time{} }
-func (l *modelLedger) GetWorkingSince() time.Time     { return time.Time{} }
-func (l *modelLedger) RouteToGuard(uint64)            {}
-func (l *modelLedger) RecordQueryProgress(uint64)     {}
-func (l *modelLedger) RecordQueryPart(bool)           {}
-func (l *modelLedger) ResetGuard(uint64)              {}
+func (l *modelLedger) GetFirstAnswerTime() time.Time { return time.Time{} }
+func (l *modelLedger) GetWorkingSince() time.Time    { return time.Time{} }
+func (l *modelLedger) RouteToGuard(uint64)           {}
+func (l *modelLedger) RecordQueryProgress(uint64)    {}
+func (l *modelLedger) RecordQueryPart(bool)          {}
+func (l *modelLedger) ResetGuard(uint64)             {}
 
 // modelWallet is one store, and its wallet while that is open.
 type modelWallet struct {
@@ -166,7 +166,8 @@ func (w *modelWallet) open() {
 	config := &Config{Network: w.model.network, Store: w, Credentials: w.credentials, WallClock: l.GetNetworkTime, DiscardReceipts: true}
 	config.HistoryLimit = w.model.historyLimit
 	l.require(config.applyDefaults())
-	w.failCountdown, w.Client = 0, &Client{wallet: &wallet{config: config, mutex: make(queueMutex, 1), link: l}}
+	w.failCountdown, w.Client = 0, &Client{wallet: new(wallet)}
+	w.wallet.wireComponents(config, l)
 	w.wallet.mutex.Lock()
 	defer w.wallet.unlock()
 	records, _ := w.Load()
@@ -175,7 +176,7 @@ func (w *modelWallet) open() {
 
 // runSlot sends one packet, and saves a block. The packet and its reply can be lost.
 func (w *modelWallet) runSlot(isDelivered, isAnswered bool) {
-	if w.wallet.failure != nil {
+	if w.wallet.getFailure() != nil {
 		w.open()
 	}
 	l := w.model.ledger
@@ -195,7 +196,7 @@ func (w *modelWallet) runSlot(isDelivered, isAnswered bool) {
 		answer = imitateDeepestTree(l.state, l, request, answer)
 	}
 	if answer != nil && isAnswered {
-		if err := w.wallet.handleAnswer(number, answer); !errors.Is(err, errInjected) {
+		if err := (connectedWallet{w.wallet}).HandleAnswer(number, answer); !errors.Is(err, errInjected) {
 			l.require(err)
 		}
 	}
@@ -204,7 +205,7 @@ func (w *modelWallet) runSlot(isDelivered, isAnswered bool) {
 
 // runUntil runs slots without loss, and sends delayed payments at once.
 func (w *modelWallet) runUntil(description string, condition func() bool) {
-	for slotCount := 0; w.wallet.failure != nil || !condition(); slotCount++ {
+	for slotCount := 0; w.wallet.getFailure() != nil || !condition(); slotCount++ {
 		if slotCount == 500 {
 			w.model.ledger.t.Fatalf("500 slots passed before %s; the payments are %+v", description, w.ListPayments())
 		}
@@ -217,8 +218,8 @@ func (w *modelWallet) runUntil(description string, condition func() bool) {
 	}
 }
 
-// checkBalance returns once the wallet has accounted for a new statement, or is replaced.
-func (w *modelWallet) checkBalance() {
+// queryBalance returns once the wallet has accounted for a new statement, or is replaced.
+func (w *modelWallet) queryBalance() {
 	count, book := uint64(len(w.model.ledger.entries)), func() *orderbook.Book { return w.wallet.book }
 	w.runUntil("the balance is proven", func() bool {
 		isProven := book().IsReplaced || book().Synchronized && book().Base.Count >= count

@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/lab/longtest"
 	"github.com/bilvana/mixledger/internal/lab/phonenet"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
@@ -50,7 +51,9 @@ type accountModel struct {
 var modelPayouts = [][]byte{nil, nil, DerivePayoutID("first"), DerivePayoutID("second")}
 
 // A case signs up to thousands of transactions, so the default run is short. -rapid.seed=0 -rapid.checks=1000 searches.
-func init() { _, _ = flag.Set("rapid.checks", "25"), flag.Set("rapid.seed", "1") }
+func init() {
+	_, _ = flag.Set("rapid.checks", longtest.Choose("12", "25")), flag.Set("rapid.seed", "1")
+}
 
 // TestOneActiveWallet has copies, restores, key replacements, edited lists, payouts, codes, cancellations and crashes.
 // journal/wallet-rewrite.md lists the changes of the wallet that make it fail.
@@ -159,7 +162,7 @@ func (m *accountModel) enterDebtAgain(t *rapid.T) { m.repeatDebt(t, m.selectDebt
 func (m *accountModel) enterDebtOnSuccessor(t *rapid.T) {
 	debt := m.selectDebt(t)
 	if successor := m.addSuccessor(t); rapid.Bool().Draw(t, "has statement") {
-		successor.checkBalance()
+		successor.queryBalance()
 	}
 	m.repeatDebt(t, debt)
 }
@@ -299,7 +302,7 @@ func (m *accountModel) overtakeCopy(t *rapid.T) {
 func (m *accountModel) addPurchases() {
 	const batchSize = 50
 	for range 2*ledger.RememberedCount/batchSize + 1 {
-		m.current.checkBalance()
+		m.current.queryBalance()
 		first := len(m.history)
 		m.signPurchases(batchSize)
 		var codes []ledger.Transaction
@@ -322,7 +325,7 @@ func (m *accountModel) finishLatestList(t *rapid.T) {
 	order := Order{Key: key, Outputs: debt.file, IsList: true, IsKeyNew: true}
 	_, err := w.Pay(order)
 	if errors.Is(err, ErrReadingHistory) {
-		w.runUntil("the list is read", func() bool { return !w.wallet.isReadingList() })
+		w.runUntil("the list is read", func() bool { return !w.wallet.latestList.isReadingList() })
 		_, err = w.Pay(order)
 	}
 	if m.byKey[key] = debt; err == nil { // The edited file has no account of the latest list, so the user is not asked.

@@ -3,9 +3,9 @@ package client
 import (
 	"time"
 
+	"github.com/bilvana/mixledger/client/connection"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/crypto/bls"
-	"github.com/bilvana/mixledger/internal/wallet/connection"
 )
 
 // Network is the root of trust of one network. Clients that share a Network verify each
@@ -22,8 +22,11 @@ func NewNetwork(genesisFile []byte) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	scheme := new(bls.Scheme)
-	return &Network{genesis: genesis, scheme: scheme, shared: connection.NewNetwork(genesis, scheme)}, nil
+	return newNetwork(genesis, new(bls.Scheme)), nil
+}
+
+func newNetwork(genesis *chain.Genesis, scheme chain.Scheme) *Network {
+	return &Network{genesis: genesis, scheme: scheme, shared: connection.NewNetwork(genesis, scheme)}
 }
 
 // ID returns the hexadecimal hash of genesis.

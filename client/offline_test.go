@@ -184,7 +184,7 @@ func TestPayoutRowDoesNotPayASale(t *testing.T) {
 		}
 		signed, opening, err := contents.SignHedged(n.Chain.Genesis.ID(), payer.wallet.key, nil, []byte(strings.Repeat("\xab", saleIDSize)))
 		n.Require(err)
-		code := payer.wallet.encodePaymentCode(signed, opening, sale.ID)
+		code := payer.wallet.codes.encodePaymentCode(signed, opening, sale.ID)
 		if _, err := seller.CarryForSale(sale, code); !errors.Is(err, ErrWrongSale) {
 			n.t.Errorf("CarryForSale gave %v, expected ErrWrongSale", err)
 		}

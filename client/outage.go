@@ -8,11 +8,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bilvana/mixledger/client/orderbook"
+	"github.com/bilvana/mixledger/client/outbox"
 	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/wallet/orderbook"
-	"github.com/bilvana/mixledger/internal/wallet/outbox"
 )
 
 // A payment that leaves when its phone reconnects lets a reader of the ledger match the account with the phone. So
@@ -25,8 +25,46 @@ const (
 	maxConnectTime = 30 * time.Second
 )
 
-// onlineState is what the wallet knows about its link without storing it.
-type onlineState struct {
+// onlineRecord is the stored part of an outageTracker.
+type onlineRecord struct {
+	// OnlineAt is the wall clock at the latest packet of a connected phone. It is stored while an order has unsent rows.
+	OnlineAt time.Time `json:"online_at,omitzero"`
+	// OnlineRemainder is the online time that orderbook.Account.OnlineCount does not count yet, less than a slot.
+	OnlineRemainder time.Duration `json:"online_remainder_ns,omitempty"`
+	// OnlineHeight is the verified height at OnlineAt, or 0 if it is unknown.
+	OnlineHeight uint64 `json:"online_height,omitempty"`
+	// OnlineNetworkTime is the entry's clock at OnlineAt, or zero if it is unknown.
+	OnlineNetworkTime time.Time `json:"online_network_time,omitzero"`
+	// ConnectedAt is the wall clock at the latest connected packet or prompt first session, or zero. Open never replaces it.
+	ConnectedAt time.Time `json:"connected_at,omitzero"`
+	// ConnectedNetworkTime is the entry's clock at ConnectedAt.
+	ConnectedNetworkTime time.Time `json:"connected_network_time,omitzero"`
+	// ClockLag is how far the wall clock was behind the entry's at the last connection. It is negative for a fast clock.
+	ClockLag time.Duration `json:"clock_lag_ns,omitempty"`
+	// Unacknowledged holds the sequence numbers of the open transactions that no entry has acknowledged since the link was last lost.
+	Unacknowledged []uint64 `json:"unacknowledged,omitempty"`
+}
+
+// outageLink is what an outageTracker uses of the connection.
+type outageLink interface {
+	IsConnected() bool
+	GetAcknowledgedCount() uint32
+	GetScheduledTime() time.Duration
+	GetNetworkTime() time.Time
+	GetFirstAnswerTime() time.Time
+	GetWorkingSince() time.Time
+	CountSlotsWithoutBlock() uint64
+}
+
+// outageTracker measures outages and online time, and decides which orders wait.
+type outageTracker struct {
+	genesis   *chain.Genesis
+	wallClock wallClock
+	link      outageLink
+	batch     *recordBatch
+	book      *orderbook.Book
+
+	onlineRecord
 	// connectedAt is the monotonic time of the latest connected packet, or of Open until hasConnected.
 	connectedAt  time.Time
 	hasConnected bool
@@ -47,283 +85,250 @@ type onlineState struct {
 	creationTimes map[uint64]callTime
 }
 
-// loadOnlineTime needs w.book. OnlineAt is current only if an order waits; otherwise the outage counts from Open.
-func (w *wallet) loadOnlineTime() {
-	account := &w.account
-	if account.ConnectedNetworkTime.IsZero() { // 0.3.0 stored no acknowledgements, and a wallet without a session has none.
-		for _, transaction := range w.book.Transactions {
-			w.setUnacknowledged(transaction.Sequence, true)
+// loadOnlineTime needs the loaded book. OnlineAt is current only if an order waits; otherwise the outage counts from Open.
+func (o *outageTracker) loadOnlineTime() {
+	if o.ConnectedNetworkTime.IsZero() { // 0.3.0 stored no acknowledgements, and a wallet without a session has none.
+		for _, transaction := range o.book.Transactions {
+			o.setUnacknowledged(transaction.Sequence, true)
 		}
 	}
-	if account.OnlineAt.IsZero() || !slices.ContainsFunc(w.book.Orders, w.mayBeUnsent) {
-		account.OnlineAt, account.OnlineHeight, account.OnlineNetworkTime = readWallClock(w.config), 0, time.Time{}
-	} else if account.OnlineNetworkTime.IsZero() {
+	if o.OnlineAt.IsZero() || !slices.ContainsFunc(o.book.Orders, o.mayBeUnsent) {
+		o.OnlineAt, o.OnlineHeight, o.OnlineNetworkTime = o.wallClock.readTime(), 0, time.Time{}
+	} else if o.OnlineNetworkTime.IsZero() {
 		// Without a known lag, a clock that is merely slow cannot be told from one that stopped.
-		account.OnlineNetworkTime = account.OnlineAt.Add(account.ClockLag)
-		if account.OnlineNetworkTime.Before(account.ConnectedNetworkTime) { // A fast clock has been corrected.
-			account.OnlineNetworkTime = account.ConnectedNetworkTime
+		o.OnlineNetworkTime = o.OnlineAt.Add(o.ClockLag)
+		if o.OnlineNetworkTime.Before(o.ConnectedNetworkTime) { // A fast clock has been corrected.
+			o.OnlineNetworkTime = o.ConnectedNetworkTime
 		}
 	}
-	w.packets.connectedAt, w.packets.openedNetworkTime = time.Now(), readWallClock(w.config).Add(account.ClockLag)
+	o.connectedAt, o.openedNetworkTime = time.Now(), o.wallClock.readTime().Add(o.ClockLag)
 }
 
-// storeFirstSession takes effect once, in the first session, since the app may be closed before its first packet.
-// A header can precede that session: a backup entry sends one while it is only the standby.
-func (w *wallet) storeFirstSession() {
-	w.mutex.Lock()
-	defer w.unlock()
-	if w.failure != nil || !w.link.IsConnected() || w.hasCheckedClock.Swap(true) {
-		return
+// noteFirstSession compares the wall clock with that of the first entry.
+func (o *outageTracker) noteFirstSession() {
+	now, networkTime := o.wallClock.readTime(), clampTime(o.link.GetNetworkTime())
+	if o.OnlineNetworkTime.Sub(networkTime) > maxConnectTime && !o.ConnectedNetworkTime.IsZero() {
+		o.OnlineNetworkTime = o.ConnectedNetworkTime // loadOnlineTime has used an outdated ClockLag.
+		o.batch.stageAccount()
 	}
-	now, networkTime := readWallClock(w.config), clampTime(w.link.GetNetworkTime())
-	if w.account.OnlineNetworkTime.Sub(networkTime) > maxConnectTime && !w.account.ConnectedNetworkTime.IsZero() {
-		w.account.OnlineNetworkTime = w.account.ConnectedNetworkTime // loadOnlineTime has used an outdated ClockLag.
-		w.stageAccount()
+	if networkTime.Sub(now.Add(o.ClockLag)).Abs() > maxConnectTime {
+		o.ClockLag = networkTime.Sub(now)
+		o.batch.stageAccount()
 	}
-	if networkTime.Sub(now.Add(w.account.ClockLag)).Abs() > maxConnectTime {
-		w.account.ClockLag = networkTime.Sub(now)
-		w.stageAccount()
+	if o.wasOpenedWithLink() { // Otherwise the first packet needs the previous value.
+		o.ConnectedAt, o.ConnectedNetworkTime = now, networkTime
+		o.batch.stageAccount()
 	}
-	if w.wasOpenedWithLink() { // Otherwise the first packet needs the previous value.
-		w.account.ConnectedAt, w.account.ConnectedNetworkTime = now, networkTime
-		w.stageAccount()
-	}
-	_ = w.commit() // Recorded in w.failure.
 }
 
-// wasOpenedWithLink is meaningful between the first session and the first connected packet.
-func (w *wallet) wasOpenedWithLink() bool {
-	return w.link.GetFirstSessionTime().Sub(w.packets.connectedAt) <= maxConnectTime
+// wasOpenedWithLink is meaningful between the first session and the first connected packet. A deferral need not be
+// authentic: whoever can send one could also pass a handshake, and then block the phone until the same time.
+func (o *outageTracker) wasOpenedWithLink() bool {
+	return o.link.GetFirstAnswerTime().Sub(o.connectedAt) <= maxConnectTime
 }
 
 // measureOutageAcrossOpen returns 0 unless the wallet was opened without a link and this is its first connected packet.
-func (w *wallet) measureOutageAcrossOpen(networkTime time.Time) time.Duration {
-	if w.packets.hasConnected || w.wasOpenedWithLink() {
+func (o *outageTracker) measureOutageAcrossOpen(networkTime time.Time) time.Duration {
+	if o.hasConnected || o.wasOpenedWithLink() {
 		return 0
 	}
-	if w.account.ConnectedNetworkTime.IsZero() {
+	if o.ConnectedNetworkTime.IsZero() {
 		return maxSpread
 	}
-	return max(readWallClock(w.config).Sub(w.account.ConnectedAt).Abs(), networkTime.Sub(w.account.ConnectedNetworkTime))
+	return max(o.wallClock.readTime().Sub(o.ConnectedAt).Abs(), networkTime.Sub(o.ConnectedNetworkTime))
 }
 
 // measureOutage returns the time since the last connected packet. A wall clock that has stepped back, as after an
 // empty battery, hides that time, so the size of the step or the monotonic clock stands in for it.
-func (w *wallet) measureOutage() time.Duration {
-	return max(readWallClock(w.config).Sub(w.account.OnlineAt).Abs(), time.Since(w.packets.connectedAt))
+func (o *outageTracker) measureOutage() time.Duration {
+	return max(o.wallClock.readTime().Sub(o.OnlineAt).Abs(), time.Since(o.connectedAt))
 }
 
-// countMissedBlocks measures an outage that spans a restart, which no local clock may show. It returns 0 after the
+// countMissedBlocks measures an outage that spans a reopening of the wallet, which no local clock may show. It returns 0 after the
 // first connected packet, so that an entry cannot delay payments by sending old headers and then new ones.
-func (w *wallet) countMissedBlocks(height uint64) uint64 {
-	if w.packets.hasConnected || w.account.OnlineHeight == 0 {
+func (o *outageTracker) countMissedBlocks(height uint64) uint64 {
+	if o.hasConnected || o.OnlineHeight == 0 {
 		return 0
 	}
-	return height - min(height, w.account.OnlineHeight)
+	return height - min(height, o.OnlineHeight)
 }
 
 // measureMissedTime is countMissedBlocks by the entry's clock, which also advances in a halt.
-func (w *wallet) measureMissedTime(networkTime time.Time) time.Duration {
-	if w.packets.hasConnected || w.account.OnlineNetworkTime.IsZero() {
+func (o *outageTracker) measureMissedTime(networkTime time.Time) time.Duration {
+	if o.hasConnected || o.OnlineNetworkTime.IsZero() {
 		return 0
 	}
-	return networkTime.Sub(w.account.OnlineNetworkTime)
+	return networkTime.Sub(o.OnlineNetworkTime)
 }
 
 // isInOutage reports whether the next connected packet may delay the unstarted orders.
-func (w *wallet) isInOutage() bool {
-	return w.packets.awaitsBlock || w.measureOutage() > maxBriefOutage
+func (o *outageTracker) isInOutage() bool {
+	return o.awaitsBlock || o.measureOutage() > maxBriefOutage
 }
 
-// checkOnline runs once for each packet, and reports whether it counts as connected. A session proves nothing: it
+// takeOnlineProof runs once for each packet, and reports whether it counts as connected. A session proves nothing: it
 // outlasts a suspension, and a firewall may pass only its small datagrams. So an onion or a new session must have been
 // acknowledged since a recent previous packet.
-func (w *wallet) checkOnline() bool {
-	packets, now, count := &w.packets, readWallClock(w.config), w.link.GetAcknowledgedCount()
-	maxGap := max(maxBriefOutage, 2*w.config.Network.genesis.Parameters.BlockInterval)
-	isProven := count != packets.acknowledgedCount && now.Sub(packets.builtAt).Abs() <= maxGap
-	packets.builtAt, packets.acknowledgedCount = now, count
-	return w.link.IsConnected() && (isProven || !packets.hasConnected)
+func (o *outageTracker) takeOnlineProof() bool {
+	now, count := o.wallClock.readTime(), o.link.GetAcknowledgedCount()
+	maxGap := max(maxBriefOutage, 2*o.genesis.Parameters.BlockInterval)
+	isProven := count != o.acknowledgedCount && now.Sub(o.builtAt).Abs() <= maxGap
+	o.builtAt, o.acknowledgedCount = now, count
+	return o.link.IsConnected() && (isProven || !o.hasConnected)
 }
 
 // takeScheduledGap runs once for each packet, and returns the time that the schedule has put since the previous one.
-func (w *wallet) takeScheduledGap() time.Duration {
-	previous := w.packets.scheduledTime
-	w.packets.scheduledTime = w.link.GetScheduledTime()
-	return w.packets.scheduledTime - previous
+func (o *outageTracker) takeScheduledGap() time.Duration {
+	previous := o.scheduledTime
+	o.scheduledTime = o.link.GetScheduledTime()
+	return o.scheduledTime - previous
 }
 
 // readNetworkTime returns the entry's clock, unless header or an earlier one proves that it is slow.
-func (w *wallet) readNetworkTime(header chain.Header) time.Time {
-	packets := &w.packets
-	certifiedTime := w.config.Network.genesis.GetSlotStart(header.Slot)
-	if !packets.certifiedAt.IsZero() && header.Slot >= packets.certifiedSlot { // Otherwise network time has stepped back.
-		certifiedTime = gridtimer.Latest(certifiedTime, packets.certifiedTime.Add(time.Since(packets.certifiedAt)))
+func (o *outageTracker) readNetworkTime(header chain.Header) time.Time {
+	certifiedTime := o.genesis.GetSlotStart(header.Slot)
+	if !o.certifiedAt.IsZero() && header.Slot >= o.certifiedSlot { // Otherwise network time has stepped back.
+		certifiedTime = gridtimer.Latest(certifiedTime, o.certifiedTime.Add(time.Since(o.certifiedAt)))
 	}
-	packets.certifiedTime, packets.certifiedAt, packets.certifiedSlot = certifiedTime, time.Now(), header.Slot
-	return clampTime(gridtimer.Latest(packets.certifiedTime, w.link.GetNetworkTime()))
+	o.certifiedTime, o.certifiedAt, o.certifiedSlot = certifiedTime, time.Now(), header.Slot
+	return clampTime(gridtimer.Latest(o.certifiedTime, o.link.GetNetworkTime()))
 }
 
-// getOutageStart returns the network time at account.OnlineAt.
-func (w *wallet) getOutageStart() time.Time {
-	return cmp.Or(w.account.OnlineNetworkTime, w.packets.openedNetworkTime)
+// getOutageStart returns the network time at OnlineAt.
+func (o *outageTracker) getOutageStart() time.Time {
+	return cmp.Or(o.OnlineNetworkTime, o.openedNetworkTime)
 }
 
 // subtractHalt returns the part of outage in which the chain may have saved blocks: one slot for each block up to
 // header, and all time after header's slot. An entry can only lengthen it, by sending an old header.
-func (w *wallet) subtractHalt(outage time.Duration, header chain.Header) time.Duration {
-	genesis, startHeight := w.config.Network.genesis, w.account.OnlineHeight
+func (o *outageTracker) subtractHalt(outage time.Duration, header chain.Header) time.Duration {
+	genesis, startHeight := o.genesis, o.OnlineHeight
 	missedTime := time.Duration(header.Height-min(header.Height, startHeight)) * genesis.Parameters.BlockInterval
-	uncertifiedTime := w.getOutageStart().Add(outage).Sub(genesis.GetSlotStart(header.Slot + 1))
+	uncertifiedTime := o.getOutageStart().Add(outage).Sub(genesis.GetSlotStart(header.Slot + 1))
 	return min(outage, missedTime+min(max(uncertifiedTime, 0), outage))
 }
 
-func (w *wallet) isChainHalted() bool { return w.link.CountSlotsWithoutBlock() > haltSlots }
+func (o *outageTracker) isChainHalted() bool { return o.link.CountSlotsWithoutBlock() > haltSlots }
+
+// isBlockMissing reports that the phone lacks the block for the packet before the previous one.
+func (o *outageTracker) isBlockMissing() bool { return o.link.CountSlotsWithoutBlock() > 1 }
 
 // measureOwnOutage returns the outage that ends with this packet, without the certified halt of the chain. A long
 // outage does not end while the chain is halted, because only the next block shows how much of it was the halt.
-func (w *wallet) measureOwnOutage(header chain.Header, networkTime time.Time) (outage time.Duration, hasEnded bool) {
-	genesis, interval := w.config.Network.genesis, w.config.Network.genesis.Parameters.BlockInterval
-	total := max(w.measureOutage(), time.Duration(w.countMissedBlocks(header.Height))*interval, w.measureMissedTime(networkTime))
-	acrossOpen := w.measureOutageAcrossOpen(networkTime)
+func (o *outageTracker) measureOwnOutage(header chain.Header, networkTime time.Time) (outage time.Duration, hasEnded bool) {
+	genesis, interval := o.genesis, o.genesis.Parameters.BlockInterval
+	total := max(o.measureOutage(), time.Duration(o.countMissedBlocks(header.Height))*interval, o.measureMissedTime(networkTime))
+	acrossOpen := o.measureOutageAcrossOpen(networkTime)
 	if max(total, acrossOpen) <= maxBriefOutage {
 		return total, true
 	}
-	if !genesis.GetSlotStart(header.Slot).After(w.getOutageStart()) {
-		w.account.OnlineHeight = max(w.account.OnlineHeight, header.Height) // This block precedes the outage.
+	if !genesis.GetSlotStart(header.Slot).After(o.getOutageStart()) {
+		o.OnlineHeight = max(o.OnlineHeight, header.Height) // This block precedes the outage.
 	}
-	if w.isChainHalted() {
+	if o.isChainHalted() {
 		return total, false
 	}
-	if outage = w.subtractHalt(total, header); outage > maxConnectTime {
+	if outage = o.subtractHalt(total, header); outage > maxConnectTime {
 		outage += max(acrossOpen-total, 0) // Without the halt, the wallet would still have been opened without a link.
 	}
 	return outage, true
 }
 
-// advanceOnlineTime runs for each packet that is built while the phone is connected. gap is takeScheduledGap.
-func (w *wallet) advanceOnlineTime(header chain.Header, gap time.Duration) {
-	book, now, interval := w.book, readWallClock(w.config), w.config.Network.genesis.Parameters.BlockInterval
-	networkTime := w.readNetworkTime(header)
-	outage, hasEnded := w.measureOwnOutage(header, networkTime)
-	if w.packets.awaitsBlock = !hasEnded; !hasEnded {
-		return
+// advanceOnlineTime runs for each packet that is built while the phone is connected. gap is takeScheduledGap. If a
+// long outage ends with the packet, it returns the function that draws an Order.LeavesAt, and otherwise nil.
+func (o *outageTracker) advanceOnlineTime(header chain.Header, gap time.Duration) (drawDeparture func() uint64) {
+	book, now, interval := o.book, o.wallClock.readTime(), o.genesis.Parameters.BlockInterval
+	networkTime := o.readNetworkTime(header)
+	outage, hasEnded := o.measureOwnOutage(header, networkTime)
+	if o.awaitsBlock = !hasEnded; !hasEnded {
+		return nil
 	}
-	defer clear(w.packets.creationTimes)
-	if !w.packets.hasConnected {
-		w.stageAccount() // for ConnectedAt at the next Open
+	defer clear(o.creationTimes)
+	if !o.hasConnected {
+		o.batch.stageAccount() // for ConnectedAt at the next Open
 	}
 	wasInOutage, spreadCount := outage > maxBriefOutage, min(outage, maxSpread)/interval
-	w.account.OnlineAt, w.account.OnlineHeight, w.account.OnlineNetworkTime = now, header.Height, networkTime
-	w.account.ConnectedAt, w.account.ConnectedNetworkTime, w.account.ClockLag = now, networkTime, networkTime.Sub(now)
-	w.packets.connectedAt, w.packets.hasConnected = time.Now(), true
+	o.OnlineAt, o.OnlineHeight, o.OnlineNetworkTime = now, header.Height, networkTime
+	o.ConnectedAt, o.ConnectedNetworkTime, o.ClockLag = now, networkTime, networkTime.Sub(now)
+	o.connectedAt, o.hasConnected = time.Now(), true
 	if !wasInOutage {
-		elapsed := w.account.OnlineRemainder + gap
-		book.OnlineCount, w.account.OnlineRemainder = book.OnlineCount+uint64(elapsed/interval), elapsed%interval
-		return
+		elapsed := o.OnlineRemainder + gap
+		book.OnlineCount, o.OnlineRemainder = book.OnlineCount+uint64(elapsed/interval), elapsed%interval
+		return nil
 	}
 	// The gap was no online time. One slot makes each delay that had ended less than OnlineCount.
-	book.OnlineCount, w.account.OnlineRemainder, w.account.Reading = book.OnlineCount+1, 0, readingState{}
-	drawDeparture := func() uint64 { return book.OnlineCount + rand.Uint64N(max(uint64(spreadCount), 1)) }
+	book.OnlineCount, o.OnlineRemainder = book.OnlineCount+1, 0
+	drawDeparture = func() uint64 { return book.OnlineCount + rand.Uint64N(max(uint64(spreadCount), 1)) }
 	signedLeavesAt := drawDeparture() // Signed orders leave together, and the minimum of several draws would be early.
 	for _, order := range book.Orders {
-		if w.isDelayable(order) && order.LeavesAt < book.OnlineCount {
+		if o.isDelayable(order) && order.LeavesAt < book.OnlineCount {
 			book.MarkChanged(order)
-			if order.LeavesAt = signedLeavesAt; !w.hasUnacknowledged(order) {
+			if order.LeavesAt = signedLeavesAt; !o.hasUnacknowledged(order) {
 				order.LeavesAt = drawDeparture()
 			}
-			w.stageAccount()
+			o.batch.stageAccount()
 		}
 	}
-	w.alignSignedDelays()
-	if queries := &w.queries; w.isQueryDelayable() && queries.leavesAt < book.OnlineCount {
-		queries.leavesAt, queries.frozenUntil = drawDeparture(), 0
-	}
+	o.alignSignedDelays()
+	return drawDeparture
 }
 
 // alignSignedDelays ends the delay of each order with an unacknowledged transaction at the earliest delay of any
 // order, since listDelayedSequences releases the transaction then.
-func (w *wallet) alignSignedDelays() {
+func (o *outageTracker) alignSignedDelays() {
 	earliest := uint64(math.MaxUint64)
-	for _, order := range w.book.Orders {
-		if order.LeavesAt >= w.book.OnlineCount && w.mayBeUnsent(order) {
+	for _, order := range o.book.Orders {
+		if order.LeavesAt >= o.book.OnlineCount && o.mayBeUnsent(order) {
 			earliest = min(earliest, order.LeavesAt)
 		}
 	}
-	for _, order := range w.book.Orders {
-		if order.LeavesAt > earliest && w.hasUnacknowledged(order) {
-			w.book.MarkChanged(order)
+	for _, order := range o.book.Orders {
+		if order.LeavesAt > earliest && o.hasUnacknowledged(order) {
+			o.book.MarkChanged(order)
 			order.LeavesAt = earliest
 		}
 	}
 }
 
-// isQueryDelayable is isDelayable for RequestBalance and RequestIncoming, whose query names the account to an exit.
-func (w *wallet) isQueryDelayable() bool {
-	// An unsynchronized wallet queries its account at the connection anyway.
-	return w.book.Synchronized && w.queries.isRequested() && !w.isRecentSend(w.queries.lastCall)
-}
-
-// isQueryDelayed is isDelayed for RequestBalance and RequestIncoming.
-func (w *wallet) isQueryDelayed() bool {
-	return w.isQueryDelayable() && (w.queries.leavesAt > w.book.OnlineCount || w.isInOutage())
-}
-
 // noteLostLink runs before each packet that is built while the phone is not connected. It revokes the acknowledgements,
 // since an entry may have lost what it acknowledged. It keeps those of an order whose delay has just ended: that has left
 // at a random time, and would otherwise get a new delay whenever an outage precedes its reply.
-func (w *wallet) noteLostLink() {
+func (o *outageTracker) noteLostLink() {
 	var kept []*orderbook.Transaction
-	for _, order := range w.book.Orders {
-		if count := w.book.OnlineCount; order.LeavesAt > 0 && order.LeavesAt <= count && count < order.LeavesAt+outbox.ReplyLag {
-			kept = append(kept, w.book.ListTransactions(order)...)
+	for _, order := range o.book.Orders {
+		if count := o.book.OnlineCount; order.LeavesAt > 0 && order.LeavesAt <= count && count < order.LeavesAt+outbox.ReplyLag {
+			kept = append(kept, o.book.ListTransactions(order)...)
 		}
 	}
-	for _, transaction := range w.book.Transactions {
+	for _, transaction := range o.book.Transactions {
 		if !slices.Contains(kept, transaction) {
-			w.setUnacknowledged(transaction.Sequence, true)
+			o.setUnacknowledged(transaction.Sequence, true)
 		}
 	}
 }
 
-// setUnacknowledged adds the transaction with sequence to account.Unacknowledged, or removes it.
-func (w *wallet) setUnacknowledged(sequence uint64, isUnacknowledged bool) {
-	sequences := &w.account.Unacknowledged
+// setUnacknowledged adds the transaction with sequence to Unacknowledged, or removes it.
+func (o *outageTracker) setUnacknowledged(sequence uint64, isUnacknowledged bool) {
+	sequences := &o.Unacknowledged
 	index, found := slices.BinarySearch(*sequences, sequence)
 	if found == isUnacknowledged {
 		return
 	}
-	if w.stageAccount(); found {
+	if o.batch.stageAccount(); found {
 		*sequences = slices.Delete(*sequences, index, index+1)
 	} else {
 		*sequences = slices.Insert(*sequences, index, sequence)
 	}
 }
 
-// handleAcknowledgement stores that the transactions of packet have reached an entry.
-func (w *wallet) handleAcknowledgement(packet uint64) {
-	w.mutex.Lock()
-	defer w.unlock()
-	index := slices.IndexFunc(w.packets.sent, func(sent *sentRequest) bool { return sent.packet == packet })
-	if index < 0 || w.failure != nil {
-		return
-	}
-	for _, open := range w.book.Transactions {
+// noteAcknowledged records that transactions have reached an entry.
+func (o *outageTracker) noteAcknowledged(transactions []ledger.Transaction) {
+	for _, open := range o.book.Transactions {
 		isOpen := func(sent ledger.Transaction) bool { return bytes.Equal(sent, open.Signed) }
-		if slices.ContainsFunc(w.packets.sent[index].transactions, isOpen) {
-			w.setUnacknowledged(open.Sequence, false)
+		if slices.ContainsFunc(transactions, isOpen) {
+			o.setUnacknowledged(open.Sequence, false)
 		}
 	}
-	_ = w.commit() // Recorded in w.failure.
-}
-
-// callTime is the time of a call by both clocks: the monotonic one may stop in a suspension, and the wall clock may step.
-type callTime struct{ monotonic, wall time.Time }
-
-func (w *wallet) readCallTime() callTime { return callTime{time.Now(), readWallClock(w.config)} }
-
-func (w *wallet) measureAge(call callTime) time.Duration {
-	return max(time.Since(call.monotonic), readWallClock(w.config).Sub(call.wall).Abs())
 }
 
 // directSend is a call of SendDirectly.
@@ -333,68 +338,66 @@ type directSend struct {
 }
 
 // noteCreation precedes the first commit of order.
-func (w *wallet) noteCreation(order *orderbook.Order) {
-	if w.packets.creationTimes == nil {
-		w.packets.creationTimes = make(map[uint64]callTime)
+func (o *outageTracker) noteCreation(order *orderbook.Order) {
+	if o.creationTimes == nil {
+		o.creationTimes = make(map[uint64]callTime)
 	}
-	w.packets.creationTimes[order.Number] = w.readCallTime()
+	o.creationTimes[order.Number] = o.wallClock.readCallTime()
 }
 
 // wasCreatedOnline reports whether the link has worked since order was added, with no suspension in between.
-func (w *wallet) wasCreatedOnline(order *orderbook.Order) bool {
-	created, found := w.packets.creationTimes[order.Number]
-	if !found || w.measureAge(created)-time.Since(created.monotonic) > time.Second {
+func (o *outageTracker) wasCreatedOnline(order *orderbook.Order) bool {
+	created, found := o.creationTimes[order.Number]
+	if !found || o.wallClock.measureAge(created)-time.Since(created.monotonic) > time.Second {
 		return false
 	}
-	workingSince := w.link.GetWorkingSince()
+	workingSince := o.link.GetWorkingSince()
 	return !workingSince.IsZero() && !created.monotonic.Before(workingSince)
 }
 
 // noteDirectSend exempts order from the outage before this call. It does not outlast the session.
-func (w *wallet) noteDirectSend(order *orderbook.Order) {
-	w.packets.directSends = slices.DeleteFunc(w.packets.directSends, func(send directSend) bool { return !w.isRecentSend(send.callTime) })
-	w.packets.directSends = append(w.packets.directSends, directSend{order.Number, w.readCallTime()})
+func (o *outageTracker) noteDirectSend(order *orderbook.Order) {
+	o.directSends = slices.DeleteFunc(o.directSends, func(send directSend) bool { return !o.wallClock.isRecentSend(send.callTime) })
+	o.directSends = append(o.directSends, directSend{order.Number, o.wallClock.readCallTime()})
 }
-
-func (w *wallet) isRecentSend(send callTime) bool { return w.measureAge(send) <= maxBriefOutage }
 
 // isDelayable reports whether an outage that ends now delays order. For one that is sent directly, the outage counts from
 // that call: the user has not chosen to send it at a later reconnection.
-func (w *wallet) isDelayable(order *orderbook.Order) bool {
-	return w.mayBeUnsent(order) && !w.wasCreatedOnline(order) && !slices.ContainsFunc(w.packets.directSends, func(send directSend) bool {
-		return send.orderNumber == order.Number && w.isRecentSend(send.callTime)
+func (o *outageTracker) isDelayable(order *orderbook.Order) bool {
+	return o.mayBeUnsent(order) && !o.wasCreatedOnline(order) && !slices.ContainsFunc(o.directSends, func(send directSend) bool {
+		return send.orderNumber == order.Number && o.wallClock.isRecentSend(send.callTime)
 	})
 }
 
 // mayBeUnsent reports whether any row of order could first reach the ledger at the
 // reconnection. That is so unless all are signed and acknowledged, and the link has held since.
-func (w *wallet) mayBeUnsent(order *orderbook.Order) bool {
-	return order.IsSentByPhone() && (order.HasRow(orderbook.StatusQueued) || w.hasUnacknowledged(order))
+func (o *outageTracker) mayBeUnsent(order *orderbook.Order) bool {
+	return order.IsSentByPhone() && (order.HasRow(orderbook.StatusQueued) || o.hasUnacknowledged(order))
 }
 
-func (w *wallet) hasUnacknowledged(order *orderbook.Order) bool {
-	return slices.ContainsFunc(w.book.ListTransactions(order), func(transaction *orderbook.Transaction) bool {
-		return slices.Contains(w.account.Unacknowledged, transaction.Sequence)
+func (o *outageTracker) hasUnacknowledged(order *orderbook.Order) bool {
+	return slices.ContainsFunc(o.book.ListTransactions(order), func(transaction *orderbook.Transaction) bool {
+		return slices.Contains(o.Unacknowledged, transaction.Sequence)
 	})
 }
 
 // isDelayed reports whether order waits after an outage, or will when the present one ends.
-func (w *wallet) isDelayed(order *orderbook.Order) bool {
-	return order.LeavesAt > w.book.OnlineCount || w.isInOutage() && w.isDelayable(order)
+func (o *outageTracker) isDelayed(order *orderbook.Order) bool {
+	return order.LeavesAt > o.book.OnlineCount || o.isInOutage() && o.isDelayable(order)
 }
 
 // listDelayedSequences returns the unacknowledged transactions that wait. They join an unsent order that is not delayed,
 // because the ledger then shows the account anyway. An acknowledged one may have executed long ago.
-func (w *wallet) listDelayedSequences() (sequences []uint64) {
-	for _, order := range w.book.Orders {
-		if !w.mayBeUnsent(order) {
+func (o *outageTracker) listDelayedSequences() (sequences []uint64) {
+	for _, order := range o.book.Orders {
+		if !o.mayBeUnsent(order) {
 			continue
 		}
-		if !w.isDelayed(order) {
+		if !o.isDelayed(order) {
 			return nil
 		}
-		for _, transaction := range w.book.ListTransactions(order) {
-			if slices.Contains(w.account.Unacknowledged, transaction.Sequence) {
+		for _, transaction := range o.book.ListTransactions(order) {
+			if slices.Contains(o.Unacknowledged, transaction.Sequence) {
 				sequences = append(sequences, transaction.Sequence)
 			}
 		}
@@ -403,12 +406,12 @@ func (w *wallet) listDelayedSequences() (sequences []uint64) {
 }
 
 // areOrdersDelayed reports whether the wallet keeps back all its signed transactions.
-func (w *wallet) areOrdersDelayed() (hasDelayed bool) {
-	for _, order := range w.book.Orders {
+func (o *outageTracker) areOrdersDelayed() (hasDelayed bool) {
+	for _, order := range o.book.Orders {
 		if !order.IsSentByPhone() || order.Status == orderbook.StatusHeld {
 			continue
 		}
-		if !w.isDelayed(order) {
+		if !o.isDelayed(order) {
 			return false
 		}
 		hasDelayed = true
@@ -417,13 +420,13 @@ func (w *wallet) areOrdersDelayed() (hasDelayed bool) {
 }
 
 // estimateDeparture returns Payment.LeavesAt.
-func (w *wallet) estimateDeparture(order *orderbook.Order) time.Time {
-	if order.IsFinal() || order.LeavesAt <= w.book.OnlineCount {
+func (o *outageTracker) estimateDeparture(order *orderbook.Order) time.Time {
+	if order.IsFinal() || order.LeavesAt <= o.book.OnlineCount {
 		return time.Time{}
 	}
-	delay := time.Duration(order.LeavesAt-w.book.OnlineCount) * w.config.Network.genesis.Parameters.BlockInterval
-	if w.isInOutage() {
-		return readWallClock(w.config).Add(delay)
+	delay := time.Duration(order.LeavesAt-o.book.OnlineCount) * o.genesis.Parameters.BlockInterval
+	if o.isInOutage() {
+		return o.wallClock.readTime().Add(delay)
 	}
-	return w.account.OnlineAt.Add(delay)
+	return o.OnlineAt.Add(delay)
 }

@@ -13,7 +13,7 @@ func TestSlowClockIsKnownBeforeTheFirstPacket(t *testing.T) {
 		n.AdvanceToOffset(time.Second)
 		phone.start()
 		time.Sleep(slotLength / 2)
-		if readWallet(phone, func(w *wallet) bool { return w.packets.hasConnected }) {
+		if readWallet(phone, func(w *wallet) bool { return w.outage.hasConnected }) {
 			n.t.Fatal("the phone has sent a packet, expected only a session")
 		}
 		n.Require(phone.Close())
@@ -43,7 +43,7 @@ func TestSlowClockIsKnownAfterAFirstSessionWithABackup(t *testing.T) {
 				reopenWallet(false, clockLag)
 				n.WaitUntil("a backup is the entry", slotLength, func() bool { return phone.GetHealth().Connected })
 				time.Sleep(100 * time.Millisecond)
-				if readWallet(phone, func(w *wallet) bool { return w.packets.hasConnected }) {
+				if readWallet(phone, func(w *wallet) bool { return w.outage.hasConnected }) {
 					n.t.Fatal("the phone has sent a packet, expected only a session")
 				}
 				reopenWallet(true, clockLag)

@@ -39,7 +39,7 @@ func TestSendDirectlyAtTheEndOfAnOutageIsNotDelayed(t *testing.T) {
 	})
 }
 
-func TestRestartAfterSendingAnOldCodeDirectlyIsNoOutage(t *testing.T) {
+func TestReopeningAfterSendingAnOldCodeDirectlyIsNoOutage(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone := n.connectPhone(0, lossless)
 		phone.signCode("code", newOutput(1, 1), "")

@@ -14,15 +14,15 @@ import (
 func (n *testNetwork) setBlackout(isActive bool) {
 	for id, validator := range n.Validators {
 		n.Update(func() { validator.IsDead, n.IsHalted = isActive, true })
-		n.RestartServer(chain.ValidatorID(id))
+		n.RelaunchServer(chain.ValidatorID(id))
 	}
 }
 
 func TestBlackoutOfTheValidatorsDelaysNoPayment(t *testing.T) {
 	for name, payInBlackout := range map[string]func(phone *testPhone){
-		"running":   func(phone *testPhone) { phone.pay("p", newOutput(9, 1)) },
-		"restarted": func(phone *testPhone) { phone.pay("p", newOutput(9, 1)); phone.start() },
-		"opened":    func(phone *testPhone) { phone.start().pay("p", newOutput(9, 1)) },
+		"running":  func(phone *testPhone) { phone.pay("p", newOutput(9, 1)) },
+		"reopened": func(phone *testPhone) { phone.pay("p", newOutput(9, 1)); phone.start() },
+		"opened":   func(phone *testPhone) { phone.start().pay("p", newOutput(9, 1)) },
 	} {
 		for _, remainingHalt := range []time.Duration{0, 3 * time.Minute} {
 			if name == "opened" && remainingHalt == 0 {
@@ -91,7 +91,7 @@ func TestEntryCannotPassAnEarlierHaltOffAsTheOutage(t *testing.T) {
 		var firstBlock chain.Header
 		n.Update(func() { firstBlock = n.Chain.Proof.Header })
 		time.Sleep(outage)
-		if own := readWallet(phone, func(w *wallet) time.Duration { return w.subtractHalt(w.measureOutage(), firstBlock) }); own < outage-2*slotLength {
+		if own := readWallet(phone, func(w *wallet) time.Duration { return w.outage.subtractHalt(w.outage.measureOutage(), firstBlock) }); own < outage-2*slotLength {
 			n.t.Errorf("the phone's own outage is %v, expected about %v", own, outage)
 		}
 	})
@@ -169,4 +169,31 @@ func TestBacklogOfAHaltIsInTheSecondBlockIfTheEntryAnnouncesTheFirst(t *testing.
 			})
 		})
 	}
+}
+
+// The packets of a halt's first slots hold new payments. Their transactions cannot be merged afterwards.
+func TestPaymentsOfAHaltsFirstSlotsTakeOnePacketAfterIt(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		const paymentCount, expectedBlockCount = 16, 3
+		phone := n.connectPhone(0, lossless)
+		time.Sleep(2 * slotLength)
+		n.AdvanceToOffset(slotLength / 2)
+		n.Update(func() { n.IsHalted = true })
+		for number := range paymentCount {
+			if phone.pay(fmt.Sprint(number), newOutput(9, 1)); number%2 == 0 {
+				time.Sleep(slotLength)
+			}
+		}
+		n.AdvanceToOffset(0)
+		var haltHeight int
+		n.Update(func() { n.IsHalted, haltHeight = false, len(n.Blocks) })
+		for number := range paymentCount {
+			phone.waitForStatus(fmt.Sprint(number), StatusConfirmed, 6*slotLength)
+		}
+		n.Update(func() {
+			if count := len(n.Blocks) - haltHeight; count > expectedBlockCount {
+				n.t.Errorf("the last payment is in block %d after the halt, expected at most %d", count, expectedBlockCount)
+			}
+		})
+	})
 }

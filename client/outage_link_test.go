@@ -79,7 +79,7 @@ func TestOutageOfAWalletOpenedWithoutALinkIncludesTheTimeBeforeOpen(t *testing.T
 	})
 }
 
-func TestShortOutageAcrossARestartDelaysNothing(t *testing.T) {
+func TestShortOutageAcrossAReopeningDelaysNothing(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone := n.connectPhone(0, lossless)
 		time.Sleep(2 * slotLength)

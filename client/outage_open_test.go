@@ -23,7 +23,7 @@ func TestLostLinkWithOnlyACodeOpenDelaysNoLaterPayment(t *testing.T) {
 	})
 }
 
-func TestRestartWithoutALinkKeepsTheTimeBeforeOpen(t *testing.T) {
+func TestReopeningWithoutALinkKeepsTheTimeBeforeOpen(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone := n.connectPhone(0, lossless)
 		time.Sleep(2 * slotLength)
@@ -46,7 +46,7 @@ func TestSessionWithoutAPacketCountsAsOnlineTime(t *testing.T) {
 		n.AdvanceToOffset(time.Second)
 		phone.start()
 		time.Sleep(slotLength / 2)
-		if readWallet(phone, func(w *wallet) bool { return w.packets.hasConnected }) {
+		if readWallet(phone, func(w *wallet) bool { return w.outage.hasConnected }) {
 			n.t.Fatal("the phone has sent a packet, expected only a session")
 		}
 		phone.startWithoutLink()
@@ -57,5 +57,31 @@ func TestSessionWithoutAPacketCountsAsOnlineTime(t *testing.T) {
 		if leavesAt := readWallet(phone, func(w *wallet) uint64 { return w.history.byKey["offline"].LeavesAt }); leavesAt != 0 {
 			n.t.Errorf("the payment was delayed until packet %d", leavesAt)
 		}
+	})
+}
+
+func TestWaitForAnOverloadedEntryCountsFromOpen(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		openDeferredPhone := func(account uint32, waitDuration time.Duration) *testPhone {
+			n.Validators[0].SendDelay.Store(int64(time.Second))
+			phone := n.newPhone(account, lossless).start()
+			phone.pay("queued", newOutput(2, 1))
+			time.Sleep(waitDuration)
+			if health := phone.GetHealth(); health.Usage.PacketsSent > 0 {
+				n.t.Fatalf("the health is %+v, expected no session", health)
+			}
+			n.Validators[0].SendDelay.Store(0)
+			return phone
+		}
+		phone := openDeferredPhone(0, maxConnectTime+slotLength)
+		phone.waitForStatus("queued", StatusConfirmed, maxBriefOutage)
+		if leavesAt := readWallet(phone, func(w *wallet) uint64 { return w.history.byKey["queued"].LeavesAt }); leavesAt != 0 {
+			n.t.Errorf("the payment was delayed until packet %d", leavesAt)
+		}
+		n.Require(phone.Close())
+
+		phone = openDeferredPhone(1, maxBriefOutage)
+		n.Require(phone.checkSpread("queued"))
+		phone.waitForStatus("queued", StatusConfirmed, 2*maxBriefOutage)
 	})
 }

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bilvana/mixledger/client/orderbook"
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 )
 
 // checkDelayBound gives p short sessions with outages in between, queues a payment in the last outage, and leaves p

@@ -44,8 +44,8 @@ func TestTransactionOfAnEarlierReleaseIsDelayed(t *testing.T) {
 		phone.config.Offline = true
 		phone.start().signCode("code", newOutput(9, 2), "")
 		readWallet(phone, func(w *wallet) any { // 0.3.0 stores neither field.
-			w.account.Unacknowledged, w.account.ConnectedNetworkTime = nil, time.Time{}
-			w.stageAccount()
+			w.outage.Unacknowledged, w.outage.ConnectedNetworkTime = nil, time.Time{}
+			w.batch.stageAccount()
 			n.Require(w.commit())
 			return nil
 		})

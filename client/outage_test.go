@@ -22,7 +22,7 @@ func TestPaymentsOfAnOutageAreSpreadOverAsMuchOnlineTime(t *testing.T) {
 				time.Sleep(slotLength)
 				announced := phone.ListPayments()
 				time.Sleep(spread / 2)
-				// A restart keeps the remaining delays.
+				// A reopening keeps the remaining delays.
 				phone.start()
 				time.Sleep(spread/2 + 3*slotLength)
 				var countByHalf [2]int
@@ -64,7 +64,7 @@ func TestUserCanSendADelayedPaymentNowAndNewPaymentsAreNotDelayed(t *testing.T) 
 	})
 }
 
-func TestPaymentThatWasQueuedBeforeABriefRestartTakesOneSlot(t *testing.T) {
+func TestPaymentThatWasQueuedBeforeABriefReopeningTakesOneSlot(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone := n.connectPhone(0, lossless)
 		time.Sleep(10 * time.Minute)
@@ -106,9 +106,9 @@ func TestStoreWithCommitsOf160MillisecondsLosesNoSlot(t *testing.T) {
 func TestOutageThatTheWallClockHidesIsSpread(t *testing.T) {
 	const outage, paymentCount = 10 * time.Minute, 20
 	for name, row := range map[string]struct {
-		step     time.Duration
-		restarts bool
-	}{"control": {0, true}, "running": {-outage, false}, "restarted": {-outage, true}} {
+		step    time.Duration
+		reopens bool
+	}{"control": {0, true}, "running": {-outage, false}, "reopened": {-outage, true}} {
 		t.Run(name, func(t *testing.T) {
 			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 				var step atomic.Int64
@@ -121,13 +121,13 @@ func TestOutageThatTheWallClockHidesIsSpread(t *testing.T) {
 				for number := range paymentCount {
 					phone.pay(fmt.Sprint(number), newOutput(1, 1))
 				}
-				if row.restarts {
+				if row.reopens {
 					n.Require(phone.Close())
 				}
 				time.Sleep(outage)
 				step.Store(int64(row.step))
 				n.Update(func() { phone.socket.IsOffline = false })
-				if row.restarts {
+				if row.reopens {
 					phone.start()
 				}
 				n.WaitUntil("the phone is connected", 5*time.Minute, func() bool { return phone.GetHealth().Connected })
@@ -169,8 +169,8 @@ func TestOrderCausesNoRequestDuringAnOutage(t *testing.T) {
 
 // The wallet signs the payment before it notices that its link is cut. One delay in 90 is as short as four slots.
 func TestPaymentThatIsSignedEarlyInAnOutageIsDelayed(t *testing.T) {
-	for _, restarts := range []bool{false, true} {
-		t.Run(fmt.Sprint("restart ", restarts), func(t *testing.T) {
+	for _, reopens := range []bool{false, true} {
+		t.Run(fmt.Sprint("reopen ", reopens), func(t *testing.T) {
 			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 				var phones []*testPhone
 				for account := range uint32(5) {
@@ -184,7 +184,7 @@ func TestPaymentThatIsSignedEarlyInAnOutageIsDelayed(t *testing.T) {
 				time.Sleep(maxSpread)
 				promptCount := 0
 				for account, phone := range phones {
-					if n.Update(func() { phone.socket.IsOffline = false }); restarts {
+					if n.Update(func() { phone.socket.IsOffline = false }); reopens {
 						phone.start()
 					}
 					n.WaitUntil("the phone is connected", 5*time.Minute, func() bool { return phone.GetHealth().Connected })

@@ -28,7 +28,7 @@ func (n *testNetwork) listExecutedRows(account uint32) (rows []ledger.Output) {
 	return rows
 }
 
-func TestListIsSortedOnlyIfTheKnownBalanceCoversEveryOpenPayment(t *testing.T) {
+func TestListIsSortedOnlyIfTheKnownBalanceFundsEveryOpenPayment(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		maxAmount, earlierAmount uint64
 		isSorted                 bool
@@ -82,16 +82,16 @@ func TestPayoutLeavesWithoutItsAmounts(t *testing.T) {
 }
 
 func TestPayoutThatDiffersFromItsApprovalGetsAnOutcomeForEachRow(t *testing.T) {
-	for _, restarts := range []bool{false, true} {
-		t.Run(fmt.Sprint("restarts ", restarts), func(t *testing.T) {
+	for _, reopens := range []bool{false, true} {
+		t.Run(fmt.Sprint("reopens ", reopens), func(t *testing.T) {
 			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 				list, id := buildShuffledList(250, 4000), ledger.DerivePayoutID("week 1")
 				n.ApprovePayout(id, 0, convertOutputs(list[1:]))
 				list[7].Amount++
 				phone := n.connectPhone(0, lossless)
 				_, err := phone.Pay(Order{Key: "mine", Outputs: list, PayoutID: id[:], IsRepeat: true})
-				if n.Require(err); restarts {
-					phone.restartUntil("the list is final", 30, func() bool { return phone.hasStatus("mine", StatusConfirmed) })
+				if n.Require(err); reopens {
+					phone.reopenUntil("the list is final", 30, func() bool { return phone.hasStatus("mine", StatusConfirmed) })
 					phone.start()
 				}
 				payment, _ := phone.waitForStatus("mine", StatusConfirmed, recoveryTimeout)

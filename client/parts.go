@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/bilvana/mixledger/client/outbox"
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
-	"github.com/bilvana/mixledger/internal/wallet/outbox"
 )
 
 // In all but small networks, a proof in the account tree takes two answers. A query that repeats the previous packet's asks
@@ -46,9 +46,13 @@ type firstPart struct {
 	endPacket uint64
 }
 
-// partState holds the first parts, oldest first.
-type partState struct {
-	waiting []*firstPart
+// partTable holds the first parts, and makes requests ask for their second parts.
+type partTable struct {
+	batch            *recordBatch
+	packets          *packetLog
+	signBalanceQuery func() []byte
+
+	waiting []*firstPart // oldest first
 	// joined is the part whose answer is being applied, or nil.
 	joined *firstPart
 	// takenPacket is the latest one that a part has taken from other requests.
@@ -61,73 +65,73 @@ func (p *firstPart) isOpen(packet uint64) bool {
 }
 
 // loadParts ignores a damaged record, since a new request replaces it.
-func (w *wallet) loadParts(data []byte) {
+func (t *partTable) loadParts(data []byte) {
 	var records []partRecord
 	if decodeRecord(partsKey, data, &records) == nil {
 		for _, record := range records {
-			w.parts.waiting = append(w.parts.waiting, &firstPart{partRecord: record})
+			t.waiting = append(t.waiting, &firstPart{partRecord: record})
 		}
 	}
 }
 
-func (w *wallet) stageParts() {
+func (t *partTable) stageParts() {
 	var records []partRecord
-	for _, part := range w.parts.waiting {
+	for _, part := range t.waiting {
 		if part.Header != nil && part.endPacket == 0 {
 			records = append(records, part.partRecord)
 		}
 	}
 	if len(records) == 0 {
-		w.stage(partsKey, nil)
+		t.batch.stage(partsKey, nil)
 	} else {
-		w.stage(partsKey, encodeRecord(records))
+		t.batch.stage(partsKey, encodeRecord(records))
 	}
 }
 
 // encodeDuePart returns a carried request for a second part, or nil. With many codes, its next turn would come after the exits
 // have dropped that height. It leaves every other packet to the others.
-func (w *wallet) encodeDuePart(isHalted bool) []byte {
-	state, packet := &w.parts, w.packets.last
-	state.waiting = slices.DeleteFunc(state.waiting, func(part *firstPart) bool {
+func (t *partTable) encodeDuePart(isHalted bool) []byte {
+	packet := t.packets.last
+	t.waiting = slices.DeleteFunc(t.waiting, func(part *firstPart) bool {
 		return part.endPacket != 0 && part.endPacket+requestLifetimePackets < packet
 	})
-	index := slices.IndexFunc(state.waiting, func(part *firstPart) bool {
+	index := slices.IndexFunc(t.waiting, func(part *firstPart) bool {
 		return part.Group != outbox.OwnGroup && part.isOpen(packet) && packet >= part.duePacket && part.duePacket != 0
 	})
-	if index < 0 || isHalted || packet == state.takenPacket+1 {
+	if index < 0 || isHalted || packet == t.takenPacket+1 {
 		return nil
 	}
-	part := state.waiting[index]
+	part := t.waiting[index]
 	sent := &sentRequest{packet: packet, group: part.Group, request: part.Request, transactions: part.Transactions}
-	state.takenPacket, w.packets.sent = packet, append(w.packets.sent, sent)
-	return w.addSelector(sent, part)
+	t.takenPacket, t.packets.sent = packet, append(t.packets.sent, sent)
+	return t.addSelector(sent, part)
 }
 
 // addSelector returns the request of sent with the height of part. An own list that leaves no room for that becomes a query for
 // the same path.
-func (w *wallet) addSelector(sent *sentRequest, part *firstPart) []byte {
+func (t *partTable) addSelector(sent *sentRequest, part *firstPart) []byte {
 	selector := ledger.SelectHeight(part.Height)
 	if part.duePacket = 0; len(selector.AddTo(sent.request)) > message.MaxRequestSize {
 		if sent.group != outbox.OwnGroup { // Only a forged part names a carried request that is so long.
 			return sent.request
 		}
-		sent.request, sent.transactions = w.newBalanceQuery().Sign(w.config.Network.genesis.ID(), w.key), nil
+		sent.request, sent.transactions = t.signBalanceQuery(), nil
 	}
 	sent.hasSelector = true
 	return selector.AddTo(sent.request)
 }
 
-// selectPart returns request, which is that of the last sentRequest, with a selector if it repeats an earlier one.
-func (w *wallet) selectPart(request []byte) []byte {
-	sent := w.packets.sent[len(w.packets.sent)-1]
+// selectPart returns request, which is that of the last sentRequest, with a selector if it repeats an earlier one or has hasSelector.
+func (t *partTable) selectPart(request []byte) []byte {
+	sent := t.packets.sent[len(t.packets.sent)-1]
 	sent.request = request
-	for _, part := range w.parts.waiting {
+	for _, part := range t.waiting {
 		if part.isOpen(sent.packet) && part.Group == sent.group && bytes.Equal(part.Request, request) {
-			return w.addSelector(sent, part)
+			return t.addSelector(sent, part)
 		}
 	}
 	// A selector on each resend of a transaction would show an exit that the first packet was dropped.
-	sent.hasSelector = len(sent.transactions) == 0 && slices.ContainsFunc(w.packets.sent, func(previous *sentRequest) bool {
+	sent.hasSelector = sent.hasSelector || len(sent.transactions) == 0 && slices.ContainsFunc(t.packets.sent, func(previous *sentRequest) bool {
 		return previous.packet+1 == sent.packet && !previous.hasSelector && bytes.Equal(previous.request, request)
 	})
 	if sent.hasSelector {
@@ -136,83 +140,37 @@ func (w *wallet) selectPart(request []byte) []byte {
 	return request
 }
 
-// handlePart processes the answer to sent, which may be a first or a second part.
-func (w *wallet) handlePart(sent *sentRequest, data []byte) (err error) {
-	firstHeight, isFirstPart := ledger.ReadFirstPart(data)
-	height, tail, isSecondPart := ledger.ReadSecondPart(data)
-	defer func() {
-		if sent.isGuarded && (isFirstPart || isSecondPart || err != nil) {
-			w.link.RecordQueryPart(err == nil)
-		}
-	}()
-	if w.noteBacklog(sent, data); isFirstPart {
-		return w.addFirstPart(sent, firstHeight, data)
-	}
-	if !isSecondPart {
-		w.endParts(sent.request, sent.packet)
-		return w.handleWholeAnswer(sent, data)
-	}
-	for _, part := range slices.Clone(w.parts.waiting) {
-		if part.Group == sent.group && part.Height == height && part.Data != nil {
-			if err := w.joinParts(part, tail, max(sent.packet, part.packet)); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// joinParts processes part with the tail from the reply to packet.
-func (w *wallet) joinParts(part *firstPart, tail []byte, packet uint64) error {
-	data := ledger.JoinParts(part.Data, tail)
-	w.endParts(part.Request, packet)
-	w.parts.joined, part.Data = part, nil
-	defer func() { w.parts.joined = nil }()
-	return w.handleWholeAnswer(&sentRequest{packet: packet, group: part.Group, transactions: part.Transactions}, data)
-}
-
 // getHeader returns the header of the joined part, and whether it has one.
-func (s *partState) getHeader() (certifiedHeader, bool) {
-	if s.joined == nil || s.joined.Header == nil {
+func (t *partTable) getHeader() (certifiedHeader, bool) {
+	if t.joined == nil || t.joined.Header == nil {
 		return certifiedHeader{}, false
 	}
-	reader := wire.NewReader(s.joined.Header)
+	reader := wire.NewReader(t.joined.Header)
 	return readCertifiedHeader(reader), reader.Finish() == nil
 }
 
 // getAskedPacket returns the packet that asked for the state which the answer to packet proves, or 0 if an earlier session did.
-func (s *partState) getAskedPacket(packet uint64) uint64 {
-	if s.joined != nil {
-		return s.joined.packet
+func (t *partTable) getAskedPacket(packet uint64) uint64 {
+	if t.joined != nil {
+		return t.joined.packet
 	}
 	return packet
 }
 
-func (w *wallet) addFirstPart(sent *sentRequest, height uint64, data []byte) error {
-	w.endParts(sent.request, sent.packet)
-	if len(sent.transactions) > 0 {
-		contents, _ := sent.transactions[0].Decode() // The wallet has decoded it before.
-		confirmation, err := ledger.DecodeConfirmation(data, contents.Account, sent.transactions)
-		if err != nil || len(confirmation.Page.Sent) == 0 && confirmation.Omitted == 0 {
-			return err // Without an error, no transaction has executed yet.
-		}
-	}
-	state, record := &w.parts, partRecord{sent.group, sent.request, sent.transactions, height, slices.Clone(data), nil, w.history.nextNumber}
+// addPart adds the answer to sent, and drops the oldest parts beyond maxFirstParts.
+func (t *partTable) addPart(sent *sentRequest, height uint64, data []byte, orderEnd uint64) *firstPart {
+	record := partRecord{sent.group, sent.request, sent.transactions, height, slices.Clone(data), nil, orderEnd}
 	part := &firstPart{partRecord: record, packet: sent.packet, duePacket: sent.packet + maxPartWait}
-	state.waiting = append(slices.Delete(state.waiting, 0, max(len(state.waiting)+1-maxFirstParts, 0)), part)
-	return w.awaitHeader(sent.packet, height, func(header certifiedHeader) error {
-		part.Header = header.encode()
-		w.stageParts()
-		return nil
-	})
+	t.waiting = append(slices.Delete(t.waiting, 0, max(len(t.waiting)+1-maxFirstParts, 0)), part)
+	return part
 }
 
 // endParts records that the reply to packet has made the earlier first parts for request needless.
-func (w *wallet) endParts(request []byte, packet uint64) {
-	for _, part := range w.parts.waiting {
+func (t *partTable) endParts(request []byte, packet uint64) {
+	for _, part := range t.waiting {
 		if part.endPacket == 0 && bytes.Equal(part.Request, request) {
 			part.endPacket = packet + outbox.ReplyLag
-			w.stageParts()
+			t.stageParts()
 		}
 	}
 }

@@ -16,7 +16,7 @@ func TestRequestDuringAReadingListsTheNewestPayment(t *testing.T) {
 			payer.payAndConfirm(fmt.Sprint(index), newOutput(1, 1))
 		}
 		isReading := func() bool {
-			return readWallet(seller, func(w *wallet) bool { return w.queries.incomingCursor != nil })
+			return readWallet(seller, func(w *wallet) bool { return w.reader.incomingCursor != nil })
 		}
 		n.Require(seller.RequestIncoming())
 		n.WaitUntil("the reading has its statement", time.Minute, isReading)

@@ -57,7 +57,7 @@ func (m *balanceModel) checkAmount() {
 	}
 }
 
-// A wallet pays, signs codes, is paid, asks, loses answers and restarts. Odd seeds end with blocks that have no sealed balances.
+// A wallet pays, signs codes, is paid, asks, loses answers and reopens. Odd seeds end with blocks that have no sealed balances.
 func TestRandomBalances(t *testing.T) {
 	const slotCount, largeSlotCount = 50, 16
 	for seed := *randomFirstSeed; seed < *randomFirstSeed+*randomSeedCount/2; seed++ {
@@ -66,7 +66,7 @@ func TestRandomBalances(t *testing.T) {
 				random, losses := rand.New(rand.NewPCG(seed, 1)), rand.New(rand.NewPCG(seed, 2))
 				m := &balanceModel{testPhone: n.newPhone(0, lossless), accounts: map[uint64]ledger.Account{}, sequences: map[string]uint64{}}
 				m.config.HistoryLimit = 1000
-				m.start().checkBalance()
+				m.start().queryBalance()
 				buyer := n.connectPhone(1, lossless)
 				n.Update(func() {
 					m.accounts[m.GetBalance().Height], _ = n.State.GetAccount(0)

@@ -105,7 +105,7 @@ func (m *walletModel) findOrder(key string) *modelOrder {
 
 // ensureOpen reopens a device that is closed or whose store has failed.
 func (m *walletModel) ensureOpen(device *modelDevice) {
-	if !device.isOpen || readWallet(device.testPhone, func(w *wallet) bool { return w.failure != nil }) {
+	if !device.isOpen || readWallet(device.testPhone, func(w *wallet) bool { return w.hasFailed() }) {
 		m.openDevice(device)
 	}
 }

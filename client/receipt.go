@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bilvana/mixledger/client/orderbook"
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 )
 
 const maxReceiptTransitions = 1 << 16
@@ -28,15 +28,6 @@ type Receipt struct {
 	IsKindUnproven bool `json:"kind_unproven,omitempty"`
 }
 
-// stageReceipt stores the receipt for an execution in proven.page.
-func (w *wallet) stageReceipt(proven *provenPage, execution orderbook.Execution) {
-	offset, transaction, outcomes := execution.Offset, execution.Transaction, execution.Outcomes
-	if !w.config.DiscardReceipts && slices.ContainsFunc(outcomes, ledger.Outcome.IsFirstExecution) {
-		receipt := ledger.NewReceipt(proven.header.encode(), proven.proof, &proven.page, offset, transaction, outcomes)
-		w.stage(receiptPrefix+transaction.ComputeID().String(), encodeRecord(receipt.Encode()))
-	}
-}
-
 // ExportReceipts returns one receipt file for each executed transaction of a payment. A receipt discloses
 // that payment's rows, and neither the balance nor another payment in the same transaction. A receipt that
 // version 0.1 stored discloses the balance, and is not exported if it holds another payment. A row that
@@ -47,7 +38,7 @@ func (c *Client) ExportReceipts(key string) ([][]byte, error) {
 	defer w.unlock()
 	found := w.history.byKey[key]
 	if found == nil {
-		return nil, w.newUnknownKeyError(key)
+		return nil, w.history.newUnknownKeyError(key)
 	}
 	records, err := w.config.Store.Load()
 	if err != nil {

@@ -4,17 +4,16 @@ import (
 	"math"
 	"strings"
 
+	"github.com/bilvana/mixledger/client/orderbook"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 )
 
 // Releases 0.1.0 and 0.2.0 stored records of version 1: accounts as indexes, reasons in English, and orders without
 // tags. In the structs below, a field hides the embedded one with the same JSON name.
 
 const (
-	copiedKeyV1     = "copied"
-	othersKeyV1     = "foreign"
-	stampFileNameV1 = "wallet.stamp"
+	copiedKeyV1 = "copied"
+	othersKeyV1 = "foreign"
 )
 
 type accountRecordV1 struct {
@@ -95,7 +94,7 @@ func (c *converterV1) convertAccount(records map[string][]byte) error {
 		return err
 	}
 	account := old.accountRecordV2
-	account.Balance = old.Balance.Balance
+	account.Proven = old.Balance.Balance
 	if account.ProvenCount < account.Base.Count { // 0.1.0 lacks these fields.
 		c.hasForeign = account.Base.Count > countOwnTransactionsV1(records)
 		count := account.Base.Count

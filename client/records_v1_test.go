@@ -111,7 +111,7 @@ func TestHistoryAndCarriedCodesOfVersion1AreConverted(t *testing.T) {
 		store.put(formatRecordKey(paymentPrefix, 0), `{"key":"rejected","status":"rejected","number":0,"rows":[`+
 			`{"recipient":7,"amount":5,"status":"rejected","reason":"recipient's account is frozen"}]}`)
 		store.put(incomingKey, `[{"index":1,"sender":4294967295,"issued":true,"amount":9},{"index":0,"sender":0,"amount":8}]`)
-		store.put((&wallet{account: accountState{NetworkID: n.network.ID()}}).formatUsedKey("pruned"), "1")
+		store.put((&paymentHistory{networkID: n.network.ID()}).formatUsedKey("pruned"), "1")
 		signed := n.signAs(3, ledger.UnsignedTransaction{Kind: ledger.KindPayment, Encoding: ledger.EncodingPacked, Outputs: []ledger.Output{{Amount: 6}}})
 		id := signed.ComputeID().String()
 		store.put(formatRecordKey(carriedPrefix, 0), `{"id":%q,"sender":3,"recipient":0,"amount":6,"status":"sent","number":0,"code":{"data":%s}}`,

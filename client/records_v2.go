@@ -9,7 +9,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/bilvana/mixledger/internal/wallet/orderbook"
+	"github.com/bilvana/mixledger/client/internal/filestore"
+	"github.com/bilvana/mixledger/client/orderbook"
 )
 
 // Releases 0.3.0 and 0.4.0 stored records of version 2. Any number of their wallets could pay, and a retry or
@@ -45,7 +46,7 @@ func upgradeRecords(records map[string][]byte, accountKey ed25519.PrivateKey) (m
 		return nil, err
 	}
 	records = maps.Clone(records)
-	applyChanges(records, changes)
+	filestore.ApplyChanges(records, changes)
 	return changes, convertRecordsV2(records, changes, accountKey)
 }
 
@@ -88,8 +89,8 @@ func convertRecordsV2(records, changes map[string][]byte, key ed25519.PrivateKey
 	}
 	account.IsUpgrading, account.Reading = account.Synchronized, readingState{}
 	account.UnknownEnd, account.ForgottenEnd, account.UnknownHeight = old.ForeignEnd, old.ForeignEnd, math.MaxUint64
-	if account.BalanceSentCount >= old.ForeignEnd && account.Balance.Height > 0 {
-		account.UnknownHeight = account.Balance.Height
+	if account.BalanceSentCount >= old.ForeignEnd && account.Proven.Height > 0 {
+		account.UnknownHeight = account.Proven.Height
 	}
 	account.NeedsLatestList = old.ForeignEnd > 0 && listEnd <= old.ForeignEnd || hasList && listEnd == 0
 	changes[accountKey] = encodeRecord(account)
@@ -135,18 +136,4 @@ func (o *orderV2) findListKey(listKeys map[string]string) string {
 		}
 	}
 	return o.Key
-}
-
-// mergeAttempts returns order with the rows of every payment that an earlier release made for its list, and those payments.
-func (w *wallet) mergeAttempts(order *orderbook.Order) (merged *orderbook.Order, attempts []*orderbook.Order) {
-	merged = new(orderbook.Order)
-	*merged = *order
-	merged.Rows = nil
-	for _, other := range w.listOrders() {
-		if getListKey(other) == getListKey(order) {
-			merged.Rows, attempts = append(merged.Rows, other.Rows...), append(attempts, other)
-			merged.IsList, merged.OutcomeEnd = merged.IsList || other.IsList, max(merged.OutcomeEnd, other.OutcomeEnd)
-		}
-	}
-	return merged, attempts
 }

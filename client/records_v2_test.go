@@ -41,7 +41,7 @@ func (s *oldStore) addSignedV4(key, fields string, outputs ...Output) ledger.Tra
 func (s *oldStore) addCodeV4(key string, output Output) (string, ledger.Transaction) {
 	signed := s.n.signV4(s.signedCount, output)
 	_, signature := signed.SplitSignatures()
-	code := s.n.openOfflinePhone(0).wallet.encodePaymentCode(signed, ledger.NonceOpening(signature), "")
+	code := s.n.openOfflinePhone(0).wallet.codes.encodePaymentCode(signed, ledger.NonceOpening(signature), "")
 	return code, s.addSignedV4(key, fmt.Sprintf(`,"carried":true,"code":%q,"code_id":%q`, code, signed.ComputeID()), output)
 }
 

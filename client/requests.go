@@ -3,10 +3,10 @@ package client
 import (
 	"slices"
 
+	"github.com/bilvana/mixledger/client/orderbook"
+	"github.com/bilvana/mixledger/client/outbox"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
-	"github.com/bilvana/mixledger/internal/wallet/orderbook"
-	"github.com/bilvana/mixledger/internal/wallet/outbox"
 )
 
 const (
@@ -29,93 +29,98 @@ type sentRequest struct {
 	hasSelector, isGuarded bool
 }
 
-// packetState is what the wallet knows about its payload packets.
-type packetState struct {
-	last             uint64
-	sent             []*sentRequest // oldest first
+// packetLog numbers the payload packets, and remembers the requests of the latest ones.
+type packetLog struct {
+	last uint64
+	sent []*sentRequest // oldest first
+}
+
+// beginPacket numbers the next packet.
+func (l *packetLog) beginPacket() {
+	l.last++
+	l.sent = slices.DeleteFunc(l.sent, func(sent *sentRequest) bool { return sent.packet+requestLifetimePackets < l.last })
+}
+
+// findRequest returns the request of packet, or nil if that was cover or is too old.
+func (l *packetLog) findRequest(packet uint64) *sentRequest {
+	if index := slices.IndexFunc(l.sent, func(sent *sentRequest) bool { return sent.packet == packet }); index >= 0 {
+		return l.sent[index]
+	}
+	return nil
+}
+
+// requestBuilder decides what each payload packet holds: a second part, a query, transactions or nothing.
+type requestBuilder struct {
+	link           headerSource
+	batch          *recordBatch
+	book           *orderbook.Book
+	outbox         *outbox.Outbox
+	blockClock     *blockClock
+	viewKeys       *viewKeyCache
+	packets        *packetLog
+	parts          *partTable
+	outage         *outageTracker
+	carrier        *codeCarrier
+	carriedScanner *carriedScanner
+	planner        *queryPlanner
+
 	turn, storedTurn turnRecord
-	onlineState
 }
 
-// submitRequest calls submit once, with the request of the next payload packet or nil for cover. Every transaction
-// in it is durable.
-func (w *wallet) submitRequest(submit func(packet uint64, request []byte)) {
-	w.mutex.Lock()
-	defer w.unlock()
-	packets := &w.packets
-	packets.last++
-	packets.sent = slices.DeleteFunc(packets.sent, func(sent *sentRequest) bool {
-		return sent.packet+requestLifetimePackets < packets.last
-	})
-	if w.failure != nil {
-		submit(packets.last, nil)
-		return
-	}
-	w.expireDeadlines()
-	request := w.buildRequest()
-	if slices.ContainsFunc(w.book.Orders, w.mayBeUnsent) {
-		w.stageAccount() // for OnlineAt
-	}
-	if w.book.HasUnstoredTransactions() && w.commit() != nil {
-		submit(packets.last, nil)
-		return
-	}
-	submit(packets.last, request)
-	_ = w.commit() // Recorded in w.failure.
-}
-
-func (w *wallet) buildRequest() (request []byte) {
-	packet := w.packets.last
-	header, _ := w.link.GetLatestHeader()
-	w.clock.addAnchor(clockAnchor{header.Height, header.Slot})
-	if gap := w.takeScheduledGap(); w.checkOnline() {
-		w.advanceOnlineTime(header, gap)
-	} else {
-		w.noteLostLink()
+func (b *requestBuilder) buildRequest() (request []byte) {
+	packet := b.packets.last
+	header, _ := b.link.GetLatestHeader()
+	b.blockClock.addAnchor(clockAnchor{header.Height, header.Slot})
+	if gap := b.outage.takeScheduledGap(); !b.outage.takeOnlineProof() {
+		b.outage.noteLostLink()
+	} else if drawDeparture := b.outage.advanceOnlineTime(header, gap); drawDeparture != nil {
+		b.planner.handleOutageEnd(drawDeparture)
 	}
 	// In a halt every resend would show the account to an exit again. The queue leaves as one merged transaction instead.
-	isHalted := w.isChainHalted()
-	if request = w.encodeDuePart(isHalted); request != nil {
+	isHalted := b.outage.isChainHalted()
+	if request = b.parts.encodeDuePart(isHalted); request != nil {
 		return request
 	}
-	planned, isUrgent := w.selectQuery()
+	planned, isUrgent := b.planner.selectQuery(b.turn.WasQuery)
 	var items []outbox.Item
-	if !w.book.IsStopped(packet) && !isUrgent && !isHalted {
-		w.book.CancelFailed(packet)
-		items = w.outbox.Fill(packet, w.getCapacity, outbox.Source{
-			HasUnsigned:   func() bool { return !w.isInOutage() && w.book.HasUnsigned(packet) },
-			IsPaused:      w.areOrdersDelayed(),
-			YieldsRepeats: planned.takesRepeats,
-			DelayedIDs:    w.listDelayedSequences(),
+	if !b.book.IsStopped(packet) && !isUrgent && !isHalted {
+		b.book.CancelFailed(packet)
+		items = b.outbox.Fill(packet, b.getCapacity, outbox.Source{
+			HasUnsigned:    func() bool { return !b.outage.isInOutage() && b.book.HasUnsigned(packet) },
+			IsPaused:       b.outage.areOrdersDelayed(),
+			YieldsRepeats:  planned.takesRepeats,
+			IsBlockMissing: b.outage.isBlockMissing(),
+			DelayedIDs:     b.outage.listDelayedSequences(),
 			SignItems: func(freeBytes, repeatBytes int) []outbox.Item {
-				return w.book.SignQueued(packet, freeBytes, repeatBytes)
+				return b.book.SignQueued(packet, freeBytes, repeatBytes)
 			},
 		})
 	}
 	isQuery := len(items) == 0 && planned.query != nil
-	isGuarded := w.routeQuery(planned.query, isQuery)
+	isGuarded := b.planner.routeQuery(planned.query, isQuery)
 	if isQuery {
-		request = w.selectPart(w.encodeQuery(planned.query, isHalted, isGuarded))
+		request = b.parts.selectPart(b.planner.encodeQuery(planned, isHalted, isGuarded))
+		b.planner.noteSentQuery()
 	} else if len(items) > 0 {
-		request = w.selectPart(w.encodeItems(items))
+		request = b.parts.selectPart(b.encodeItems(items))
 	}
-	w.advanceTurn(planned, isQuery)
+	b.advanceTurn(planned, isQuery)
 	return request
 }
 
-func (w *wallet) getCapacity(group outbox.Group) int {
-	if scan := w.carrier.scans[group]; scan != nil && scan.cursor.Get(w.packets.last).Count > 0 {
+func (b *requestBuilder) getCapacity(group outbox.Group) int {
+	if scan := b.carriedScanner.scans[group]; scan != nil && scan.cursor.Get(b.packets.last).Count > 0 {
 		return orderbook.PacketCapacity - ledger.CursorSize
 	}
 	return orderbook.PacketCapacity
 }
 
 // encodeItems returns the request for the items of one group. Its form does not depend on whose they are.
-func (w *wallet) encodeItems(items []outbox.Item) []byte {
-	sent := &sentRequest{packet: w.packets.last, group: items[0].Group}
-	w.packets.sent = append(w.packets.sent, sent)
+func (b *requestBuilder) encodeItems(items []outbox.Item) []byte {
+	sent := &sentRequest{packet: b.packets.last, group: items[0].Group}
+	b.packets.sent = append(b.packets.sent, sent)
 	if sent.group != outbox.OwnGroup {
-		w.stageSendCounts(items)
+		b.carrier.stageSendCounts(items)
 	}
 	if sent.group&queryGroupFlag != 0 {
 		return items[0].Data
@@ -124,9 +129,28 @@ func (w *wallet) encodeItems(items []outbox.Item) []byte {
 	for _, item := range items {
 		sent.transactions, packings = append(sent.transactions, item.Data), append(packings, item.Packing)
 	}
-	submission := ledger.Submission{Transactions: sent.transactions, Packings: packings, HasViewKey: w.hasViewKey.Get(w.packets.last)}
+	submission := ledger.Submission{Transactions: sent.transactions, Packings: packings, HasViewKey: b.viewKeys.hasViewKey.Get(b.packets.last)}
 	if sent.group != outbox.OwnGroup {
-		submission.HasViewKey, submission.End = items[len(items)-1].HasViewKey, w.carrier.takeCursor(sent)
+		submission.HasViewKey, submission.End = items[len(items)-1].HasViewKey, b.carriedScanner.takeCursor(sent)
 	}
 	return submission.Encode()
+}
+
+// turnRecord decides between requests that compete for a packet.
+type turnRecord struct {
+	// NextGroup is Outbox.NextGroup.
+	NextGroup outbox.Group `json:"next_group,omitempty"`
+	// WasQuery is set if the previous request was the wallet's own query.
+	WasQuery bool `json:"was_query,omitempty"`
+}
+
+// advanceTurn records the request of the current packet. It causes a write only if requests compete.
+func (b *requestBuilder) advanceTurn(planned plannedQuery, isQuery bool) {
+	groupCount := b.outbox.CountGroups()
+	b.turn = turnRecord{b.outbox.NextGroup, isQuery}
+	isContended := groupCount > 1 || planned.query != nil && (groupCount == 1 || planned.isUrgent)
+	if isContended && b.turn != b.storedTurn {
+		b.storedTurn = b.turn
+		b.batch.stage(turnKey, encodeRecord(b.turn))
+	}
 }

@@ -50,7 +50,7 @@ func TestBackupThatResumesAScanPaysNothingAgain(t *testing.T) {
 		phone.executeUninferableCodes(12)
 		n.Require(phone.start().RequestBalance())
 		n.WaitUntil("the scan has started", recoveryTimeout, func() bool {
-			return readWallet(phone, func(w *wallet) bool { return w.queries.scan != nil })
+			return readWallet(phone, func(w *wallet) bool { return w.scanner.scan != nil })
 		})
 		phone.signCode("uncarried", newOutput(1, 5), "")
 		phone.pay("queued", newOutput(2, 100))
@@ -62,8 +62,8 @@ func TestBackupThatResumesAScanPaysNothingAgain(t *testing.T) {
 	})
 }
 
-// restartUntil runs sessions that each send one packet and get its reply, until condition holds.
-func (p *testPhone) restartUntil(description string, maxSessionCount int, condition func() bool) {
+// reopenUntil runs sessions that each send one packet and get its reply, until condition holds.
+func (p *testPhone) reopenUntil(description string, maxSessionCount int, condition func() bool) {
 	p.n.t.Helper()
 	p.config.Offline = false
 	p.n.AdvanceToOffset(6 * time.Second)
@@ -100,7 +100,7 @@ func TestQueuedPaymentConfirmsInOneSessionOfOnePacket(t *testing.T) {
 		time.Sleep(2 * slotLength)
 		phone.pay("first", newOutput(1, 5))
 		orderCount := 0
-		phone.restartUntil("the payment is confirmed", 1, func() bool {
+		phone.reopenUntil("the payment is confirmed", 1, func() bool {
 			orderCount++
 			phone.pay(fmt.Sprint(orderCount), newOutput(1, 1))
 			return phone.hasStatus("first", StatusConfirmed)
@@ -136,7 +136,7 @@ func TestOldRejectionIsProvenInSessionsOfOnePacket(t *testing.T) {
 			n.execute(phone.listSigned()[2+number])
 		}
 		phone.start().sendDirectly("rejected") // An earlier call would be followed by an outage.
-		phone.restartUntil("the rejection is proven", 14, func() bool { return phone.hasStatus("rejected", StatusRejected) })
+		phone.reopenUntil("the rejection is proven", 14, func() bool { return phone.hasStatus("rejected", StatusRejected) })
 	})
 }
 
@@ -165,7 +165,7 @@ func TestCarrierPagesBackInSessionsOfOnePacket(t *testing.T) {
 		n.Require(err)
 		n.execute(buyer.listSigned()...)
 		n.executeCancels(0, 1, 40)
-		carrier.restartUntil("the code is confirmed", 7, func() bool { return carrier.isCarriedConfirmed(carried.ID) })
+		carrier.reopenUntil("the code is confirmed", 7, func() bool { return carrier.isCarriedConfirmed(carried.ID) })
 		buyer.acceptReceipt(carrier.carry(buyer.signCode("p", newOutput(1, 5), ""), StatusConfirmed, 0))
 		records, _ := carrier.config.Store.Load()
 		for key := range records {
@@ -187,7 +187,7 @@ func TestVoidCodeDoesNotTakeEverySessionOfOnePacket(t *testing.T) {
 			carried, err = carrier.Carry(n.openOfflinePhone(account).signCode("p", newOutput(9, 5), ""))
 			n.Require(err)
 		}
-		carrier.restartUntil("the second code is confirmed", 2, func() bool { return carrier.isCarriedConfirmed(carried.ID) })
+		carrier.reopenUntil("the second code is confirmed", 2, func() bool { return carrier.isCarriedConfirmed(carried.ID) })
 	})
 }
 

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bilvana/mixledger/client/outbox"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/wallet/outbox"
 )
 
 // A row to this account is rejected, since it does not exist.
@@ -224,7 +224,7 @@ func TestCancelledRowStaysVisibleAndAPrunedKeyIsNotRetried(t *testing.T) {
 }
 
 // The list "week" has paid two of three rows from the account's own money, or under the payout.
-func TestOneKeyCoversOwnMoneyAndAPayout(t *testing.T) {
+func TestOneKeySpansOwnMoneyAndAPayout(t *testing.T) {
 	rows, payoutID := buildList(3, 5), DerivePayoutID("week")
 	for name, openSecond := range map[string]func(phone *testPhone, backup Store) *testPhone{
 		"same wallet": func(phone *testPhone, _ Store) *testPhone { return phone.start() },

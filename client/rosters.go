@@ -3,7 +3,7 @@ package client
 import (
 	"fmt"
 
-	"github.com/bilvana/mixledger/internal/office/enrolment"
+	"github.com/bilvana/mixledger/internal/enrolment"
 )
 
 const rostersKey = "rosters"

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/bilvana/mixledger/client/orderbook"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/wallet/orderbook"
 )
 
 func TestCodeWithTheOrderIDOfAnotherSaleIsRefused(t *testing.T) {
@@ -35,7 +35,7 @@ func TestRelabelledCodePaysNoSecondSale(t *testing.T) {
 				transaction := buyer.listSigned()[0]
 				_, signature := transaction.SplitSignatures()
 				relabelled := readWallet(buyer, func(w *wallet) string {
-					return w.encodePaymentCode(transaction, ledger.NonceOpening(signature), firstID)
+					return w.codes.encodePaymentCode(transaction, ledger.NonceOpening(signature), firstID)
 				})
 				carried, err := seller.CarryForSale(Sale{ID: firstID, Recipient: second.Recipient, Amount: 5}, relabelled)
 				if err == nil && carried.ID == collected.ID {

@@ -46,7 +46,7 @@ func (n *largeNetwork) measureSellerWaits(workload sellerWorkload) (waits []int)
 	const measuredSlots, totalSlots = 40, 52
 	seller, buyer := n.newPhone(1, lossless), n.connectPhone(0, lossless)
 	seller.config.HistoryLimit = 1000
-	seller.start().checkBalance()
+	seller.start().queryBalance()
 	n.limitArrivals(seller)
 	n.AdvanceToOffset(slotLength / 2)
 	isListed := map[uint64]bool{}
@@ -84,6 +84,7 @@ func TestBusySellerWhoAlsoPaysKeepsUp(t *testing.T) {
 	}{
 		{sellerWorkload{[]int{1, 5, 2, 0, 6, 3, 4}, 3}, 4}, {sellerWorkload{[]int{5}, 3}, 4}, {sellerWorkload{[]int{6}, 3}, 4},
 		{sellerWorkload{[]int{3}, 2}, 2}, {sellerWorkload{[]int{7}, 0}, 2},
+		{sellerWorkload{[]int{4, 7, 6, 10, 7, 7, 10, 8, 9, 2}, 3}, 6}, {sellerWorkload{[]int{8}, 4}, 7},
 	} {
 		t.Run(fmt.Sprint(test.workload), func(t *testing.T) {
 			runLargeNetwork(t, func(n *largeNetwork) {
@@ -127,7 +128,7 @@ func TestSellerWithoutABalanceWhoPaysInEveryOtherSlotKeepsUp(t *testing.T) {
 			n.Require(seller.RequestIncoming())
 			time.Sleep(slotLength)
 			account, _ := n.State.GetAccount(21)
-			lags = append(lags, int(account.Received.Count-readWallet(seller, func(w *wallet) uint64 { return w.account.IncomingCount })))
+			lags = append(lags, int(account.Received.Count-readWallet(seller, func(w *wallet) uint64 { return w.incoming.ReadCount })))
 		}
 		if slices.Max(lags[10:]) > 3*incomingQueryPeriod || slices.Max(lags[30:]) > incomingQueryPeriod {
 			n.t.Errorf("the seller is behind by %v slots, expected at most %d, and %d in the end", lags, 3*incomingQueryPeriod, incomingQueryPeriod)
@@ -152,7 +153,7 @@ func TestSellerReadsTheNewestOfABacklogFirstAndCreditsEachOnce(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runLargeNetwork(t, func(n *largeNetwork) {
-				seller, buyer := n.connectPhone(1, lossless).checkBalance(), n.connectPhone(0, lossless)
+				seller, buyer := n.connectPhone(1, lossless).queryBalance(), n.connectPhone(0, lossless)
 				seller.readIncoming()
 				n.limitArrivals(seller)
 				n.Update(func() {
@@ -193,7 +194,7 @@ func TestSellerReadsTheNewestOfABacklogFirstAndCreditsEachOnce(t *testing.T) {
 
 func TestKnownIssueSellerWaitsOver15SecondsAfterALostReply(t *testing.T) {
 	runLargeNetwork(t, func(n *largeNetwork) {
-		seller, buyer := n.connectPhone(1, lossless).checkBalance(), n.connectPhone(0, lossless)
+		seller, buyer := n.connectPhone(1, lossless).queryBalance(), n.connectPhone(0, lossless)
 		watchUntil := func(isDone func() bool) time.Duration {
 			return n.WaitUntil("the seller's watch ends", recoveryTimeout, func() bool {
 				n.Require(seller.RequestIncoming())

@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 	"time"
 
@@ -74,7 +75,7 @@ func (w *wallet) stageRequest() {
 	lastSendAt := staged.lastSendAt
 	staged.mutex.Unlock()
 	w.mutex.Lock()
-	commitTime, prepareTime := w.account.CommitTime, cmp.Or(w.config.PrepareTime, DefaultPrepareTime)
+	commitTime, prepareTime := w.commitTime, cmp.Or(w.config.PrepareTime, DefaultPrepareTime)
 	w.unlock()
 	if commitTime <= prepareTime/2 {
 		return
@@ -104,4 +105,27 @@ func (w *wallet) takeRequest(sendAt time.Time, submit func(packet uint64, reques
 	if mustBuild {
 		w.submitRequest(staged.finishBuilding)
 	}
+}
+
+// submitRequest calls submit once, with the request of the next payload packet or nil for cover. Every transaction
+// in it is durable.
+func (w *wallet) submitRequest(submit func(packet uint64, request []byte)) {
+	w.mutex.Lock()
+	defer w.unlock()
+	w.packets.beginPacket()
+	if w.hasFailed() {
+		submit(w.packets.last, nil)
+		return
+	}
+	w.deadlines.expireDeadlines()
+	request := w.requests.buildRequest()
+	if slices.ContainsFunc(w.book.Orders, w.outage.mayBeUnsent) {
+		w.batch.stageAccount() // for OnlineAt
+	}
+	if w.book.HasUnstoredTransactions() && w.commit() != nil {
+		submit(w.packets.last, nil)
+		return
+	}
+	submit(w.packets.last, request)
+	_ = w.commit() // Recorded in the wallet's failure.
 }

@@ -3,6 +3,8 @@ package client
 import (
 	"maps"
 	"sync"
+
+	"github.com/bilvana/mixledger/client/internal/filestore"
 )
 
 // Store is a wallet's durable key-value storage. One Client uses it at a time.
@@ -36,16 +38,6 @@ func (s *MemoryStore) Commit(changes map[string][]byte) error {
 	if s.records == nil {
 		s.records = make(map[string][]byte)
 	}
-	applyChanges(s.records, changes)
+	filestore.ApplyChanges(s.records, changes)
 	return nil
-}
-
-func applyChanges(records, changes map[string][]byte) {
-	for key, value := range changes {
-		if value == nil {
-			delete(records, key)
-		} else {
-			records[key] = value
-		}
-	}
 }

@@ -14,7 +14,7 @@ func (c *Client) TakeOver() error {
 	if err := w.checkActive(); err != nil {
 		return err
 	}
-	w.hurryTakeover()
+	w.orders.hurryTakeover()
 	return w.commit()
 }
 
@@ -29,7 +29,7 @@ func (c *Client) SignTakeoverCode() (string, error) {
 		return "", err
 	}
 	w.book.SignCode(takeover)
-	w.stageAccount()
+	w.batch.stageAccount()
 	if err := w.commit(); err != nil {
 		return "", err
 	}
@@ -50,30 +50,22 @@ func (c *Client) ConfirmNewKeys() error {
 		return err
 	}
 	w.book.AreKeysNew = true
-	w.stageAccount()
+	w.batch.stageAccount()
 	return w.commit()
 }
 
-// checkActive returns an error unless the wallet may sign or carry transactions.
-func (w *wallet) checkActive() error {
-	if w.failure == nil && w.book.IsReplaced {
-		return ErrReplaced
-	}
-	return w.failure
-}
-
 // scheduleTakeover follows loadOnlineTime, so that a takeover does not make the time between sessions an outage.
-func (w *wallet) scheduleTakeover() {
-	if w.book.IsTakingOver() && w.book.FindTakeover() == nil {
-		spreadCount := max(uint64(maxSpread/w.config.Network.genesis.Parameters.BlockInterval), 1)
-		w.book.AddTakeover(w.history.nextNumber, w.book.OnlineCount+1+rand.Uint64N(spreadCount))
-		w.history.nextNumber++
+func (e *orderEntry) scheduleTakeover() {
+	if e.book.IsTakingOver() && e.book.FindTakeover() == nil {
+		spreadCount := max(uint64(maxSpread/e.genesis.Parameters.BlockInterval), 1)
+		e.book.AddTakeover(e.history.nextNumber, e.book.OnlineCount+1+rand.Uint64N(spreadCount))
+		e.history.nextNumber++
 	}
 }
 
-func (w *wallet) hurryTakeover() {
-	if takeover := w.book.FindTakeover(); takeover != nil {
-		w.book.SendDirectly(takeover)
-		w.noteDirectSend(takeover)
+func (e *orderEntry) hurryTakeover() {
+	if takeover := e.book.FindTakeover(); takeover != nil {
+		e.book.SendDirectly(takeover)
+		e.outage.noteDirectSend(takeover)
 	}
 }

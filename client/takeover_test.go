@@ -150,7 +150,7 @@ func TestReplacedPhoneLearnsThatItsLatePaymentIsVoid(t *testing.T) {
 func TestCodeOfAReplacedWalletIsUnconfirmedWhileItCanExecute(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		original, seller := n.connectPhone(0, lossless), n.connectPhone(1, lossless)
-		original.checkBalance()
+		original.queryBalance()
 		original.signCode("void", newOutput(1, 7), "")
 		code := original.signCode("open", newOutput(1, 9), "")
 		n.addEntries(1)
@@ -191,7 +191,7 @@ func TestTakeoverWaitsForARandomOnlineTime(t *testing.T) {
 
 func TestPendingTakeoverDelaysNoPaymentOfALaterSession(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-		phone := n.restoreFromPhrase(0).checkBalance()
+		phone := n.restoreFromPhrase(0).queryBalance()
 		n.Require(phone.Close())
 		time.Sleep(time.Hour)
 		phone.start().pay("p", newOutput(1, 1))
@@ -257,7 +257,7 @@ func TestOfTwoRestoredWalletsAtMostOneStaysActive(t *testing.T) {
 			phone.pay("shared", newOutput(1, 7))
 		}
 		n.expectSpentFinally(7)
-		if !phones[0].checkBalance().GetHealth().IsReplaced && !phones[1].checkBalance().GetHealth().IsReplaced {
+		if !phones[0].queryBalance().GetHealth().IsReplaced && !phones[1].queryBalance().GetHealth().IsReplaced {
 			n.t.Error("both wallets are active")
 		}
 	})
@@ -328,7 +328,7 @@ func TestReceiptOfAnotherCopysCodeStopsTheCopy(t *testing.T) {
 	}
 }
 
-func TestBackupFromBeforeARosterChangeAcceptsAReceiptAfterABalanceCheck(t *testing.T) {
+func TestBackupFromBeforeARosterChangeAcceptsAReceiptAfterABalanceQuery(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		buyer, seller := n.openOfflinePhone(0), n.connectPhone(1, lossless)
 		backup := buyer.copyStore()

@@ -1,10 +1,14 @@
 package client
 
 import (
+	"encoding/binary"
+	"encoding/hex"
 	"fmt"
+	"slices"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger"
 )
 
 // The roster changes that reply codes have proven are kept apart from the connection's. Whom a phone contacts, and
@@ -12,28 +16,54 @@ import (
 
 const transitionsKey = "code-transitions"
 
+// codeEncoder encodes the codes that other phones carry for this wallet. Each says which roster changes and which view key its
+// reply may omit.
+type codeEncoder struct {
+	network  *Network
+	link     headerSource
+	viewKeys *viewKeyCache
+
+	// transitions holds the roster changes that reply codes have proven.
+	transitions []chain.Transition
+}
+
+func (e *codeEncoder) encodeRequestCode(prefix string, fields ...[]byte) string {
+	transitions := e.listKnownTransitions()
+	header := wire.AppendBool(binary.AppendUvarint(nil, uint64(len(transitions))), e.viewKeys.isCurrent)
+	return e.network.encodeCode(prefix, header, slices.Concat(fields...))
+}
+
+// encodePaymentCode sends the nonce's opening in place of R. The carrier derives R from it and the sale's
+// ID, so a transaction that was signed for another sale cannot be given this one's.
+func (e *codeEncoder) encodePaymentCode(transaction ledger.Transaction, opening ledger.NonceOpening, saleID string) string {
+	unsigned, signature := transaction.SplitSignatures()
+	commitment, _ := hex.DecodeString(saleID) // SignCode validates it.
+	return e.encodeRequestCode(PaymentCodePrefix,
+		wire.AppendSized(nil, commitment), unsigned, opening[:], signature[len(opening):])
+}
+
 // listKnownTransitions returns the roster changes that a reply code need not hold.
-func (w *wallet) listKnownTransitions() []chain.Transition {
-	if _, transitions := w.link.GetLatestHeader(); len(transitions) >= len(w.codeTransitions) {
+func (e *codeEncoder) listKnownTransitions() []chain.Transition {
+	if _, transitions := e.link.GetLatestHeader(); len(transitions) >= len(e.transitions) {
 		return transitions
 	}
-	return w.codeTransitions
+	return e.transitions
 }
 
 // verifyReplyHeader reads and verifies the start of a reply code, and stores its new roster changes. The caller does
 // not hold the mutex.
 func (w *wallet) verifyReplyHeader(reader *wire.Reader) (certifiedHeader, error) {
 	w.mutex.Lock()
-	known := w.listKnownTransitions()
+	known := w.codes.listKnownTransitions()
 	w.unlock()
 	header, err := w.config.Network.readReplyHeader(reader, known)
 	w.mutex.Lock()
 	defer w.unlock()
-	if err != nil || w.failure != nil || len(header.transitions) <= len(w.listKnownTransitions()) {
+	if err != nil || w.hasFailed() || len(header.transitions) <= len(w.codes.listKnownTransitions()) {
 		return header, err
 	}
-	w.codeTransitions = header.transitions
-	w.stage(transitionsKey, encodeRecord(wire.AppendList(nil, header.transitions)))
+	w.codes.transitions = header.transitions
+	w.batch.stage(transitionsKey, encodeRecord(wire.AppendList(nil, header.transitions)))
 	return header, w.commit()
 }
 
@@ -53,13 +83,13 @@ func (n *Network) reachesUnknownFormat(known []chain.Transition, reader *wire.Re
 	return lightClient.NeedsUpdate()
 }
 
-func (w *wallet) loadTransitions(data []byte) error {
+func (e *codeEncoder) loadTransitions(data []byte) error {
 	var encoded []byte
 	if err := decodeRecord(transitionsKey, data, &encoded); err != nil {
 		return err
 	}
 	reader := wire.NewReader(encoded)
-	w.codeTransitions = wire.ReadList(reader, maxReceiptTransitions, chain.ReadTransition)
+	e.transitions = wire.ReadList(reader, maxReceiptTransitions, chain.ReadTransition)
 	if err := reader.Finish(); err != nil {
 		return fmt.Errorf("%w: record %q: %w", ErrStoreCorrupt, transitionsKey, err)
 	}

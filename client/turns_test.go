@@ -60,7 +60,7 @@ func TestInvalidCodesDoNotKeepTheirAccountsValidCodeFromSessionsOfOnePacket(t *t
 				carried, err := seller.Carry(n.openOfflinePhone(0).signLaterCode(codeCount))
 				n.Require(err)
 				time.Sleep(2 * time.Minute)
-				seller.restartUntil("the code is confirmed", maxSessionCount, func() bool { return seller.isCarriedConfirmed(carried.ID) })
+				seller.reopenUntil("the code is confirmed", maxSessionCount, func() bool { return seller.isCarriedConfirmed(carried.ID) })
 			})
 		})
 	}

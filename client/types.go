@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/bilvana/mixledger/client/internal/filestore"
 )
 
 // Errors that callers can match with errors.Is.
 var (
 	// ErrClosed reports a call on a closed Client.
-	ErrClosed = errors.New("client: closed")
+	ErrClosed = filestore.ErrClosed
 	// ErrQueueFull reports that a payment would exceed Config.MaxQueuedRows. Nothing was queued.
 	ErrQueueFull = errors.New("client: payment queue is full")
 	// ErrInvalidPayment reports an empty key, an empty list, a zero Account or an amount out of range.
@@ -39,7 +41,7 @@ var (
 	// ErrKeyMayBeForgotten reports a key that another wallet of the account may have paid, too long ago for the ledger to
 	// know. Nothing was queued. See Client.ConfirmNewKeys.
 	ErrKeyMayBeForgotten = errors.New("client: the ledger may have forgotten whether an earlier wallet paid this key")
-	// ErrOldKeyMayBeForgotten is ErrKeyMayBeForgotten for a payment with IsKeyOld, which Client.ConfirmNewKeys does not cover.
+	// ErrOldKeyMayBeForgotten is ErrKeyMayBeForgotten for a payment with IsKeyOld, which Client.ConfirmNewKeys does not prevent.
 	ErrOldKeyMayBeForgotten = fmt.Errorf("%w, which such a wallet has used", ErrKeyMayBeForgotten)
 	// ErrRepeatsLatestList matches a *LatestListError.
 	ErrRepeatsLatestList = errors.New("client: the list may repeat the account's latest list")
@@ -111,7 +113,7 @@ type Order struct {
 	Key string
 	// Outputs holds one recipient or a list. Each has its own outcome. They execute in order, unless
 	// a list takes several packets and an earlier one is lost. Such a list is sent in order of recipient instead if it is
-	// a payout's, or if the known balance covers every open payment.
+	// a payout's, or if the known balance funds every open payment.
 	Outputs []Output
 	// PayoutID is DerivePayoutID of an approved payout, whose recipients the ledger pays at most once.
 	// It is empty for an ordinary payment.
@@ -270,7 +272,7 @@ type Health struct {
 	IsReplaced bool `json:"replaced,omitempty"`
 	// IsTakingOver is set in a restored wallet until one of its transactions has executed. See Client.TakeOver.
 	IsTakingOver bool `json:"taking_over,omitempty"`
-	// IsReadingHistory is set from ErrReadingHistory until the latest list is read, or an outage or a restart pauses that.
+	// IsReadingHistory is set from ErrReadingHistory until the latest list is read, or an outage or a reopening pauses that.
 	IsReadingHistory bool `json:"reading_history,omitempty"`
 	// HasStorageFailure is set after ErrStorage, until the wallet is opened again. It then sends and learns nothing.
 	HasStorageFailure bool `json:"storage_failed,omitempty"`

@@ -11,8 +11,8 @@ import (
 // outdateViewKey leaves the wallet with a verified view key that is no longer the ledger's, as a rotation does.
 func (p *testPhone) outdateViewKey() {
 	isVerified := readWallet(p, func(w *wallet) bool {
-		w.viewKey[0]++
-		return w.account.ViewKey != nil
+		w.viewKeys.current[0]++
+		return w.viewKeys.ViewKey != nil
 	})
 	if !isVerified {
 		p.n.t.Fatal("the wallet has no verified view key")
@@ -28,10 +28,10 @@ func (p *testPhone) expectBalance(expected uint64) {
 
 func TestConnectedWalletFetchesARotatedViewKey(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-		owner, other := n.connectPhone(0, lossless).checkBalance(), n.connectPhone(1, lossless)
+		owner, other := n.connectPhone(0, lossless).queryBalance(), n.connectPhone(1, lossless)
 		owner.outdateViewKey()
 		other.payAndConfirm("first", newOutput(0, 100))
-		owner.checkBalance().expectBalance(openingBalance + 100)
+		owner.queryBalance().expectBalance(openingBalance + 100)
 
 		owner.outdateViewKey()
 		other.payAndConfirm("second", newOutput(0, 100))
@@ -75,7 +75,7 @@ func TestSellerWhoIsPaidInEveryBlockFetchesARotatedViewKey(t *testing.T) {
 	runLargeNetwork(t, func(n *largeNetwork) {
 		seller := n.connectPhone(21, lossless)
 		for range 2 { // The first reading starts without a listed payment.
-			seller.checkBalance().outdateViewKey()
+			seller.queryBalance().outdateViewKey()
 			seller.readIncoming()
 			time.Sleep(3 * slotLength)
 			n.Update(func() {

@@ -1,24 +1,25 @@
 package client
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"fmt"
 	"sync/atomic"
 	"time"
 
+	"github.com/bilvana/mixledger/client/orderbook"
+	"github.com/bilvana/mixledger/client/outbox"
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/wallet/connection"
-	"github.com/bilvana/mixledger/internal/wallet/orderbook"
-	"github.com/bilvana/mixledger/internal/wallet/outbox"
 )
 
-// wallet drives the state machine of package orderbook: it stores its changes, fills packets and verifies proofs.
-// The connection never waits for its mutex, so neither signing nor storage can shift a datagram.
+// wallet joins the components that drive the state machine of package orderbook. It owns the mutex that guards all of them,
+// and the commit that stores their changes together. wiring.go shows what each component may use.
 //
-//	orders.go, buyer.go ────> book ──> outbox ── requests.go ──> packet
-//	carried.go: other accounts' codes ───┘         └── queries.go
-//	reply ──> parts.go ──> answers.go ──> book, carrier.go, incoming.go, latest_list.go
+//	Pay ────> orders ──> book ──> outbox ──> requests ──> packet
+//	Carry ──> carrier ──────────────┘   planner ──┘
+//	reply ──> answers ──> headers, fork ──> scanner ──> book; reader ──> incoming; carriedScanner ──> carrier
+//
+// The connection never waits for the mutex, so neither signing nor storage can shift a datagram.
 //
 // Invariant: a change is in the Store before it is sent or reported. After a failed
 // commit the wallet signs nothing more and the phone sends only cover.
@@ -26,72 +27,100 @@ type wallet struct {
 	config *Config
 	key    ed25519.PrivateKey
 	link   link
-	// awaitsHeader tells the connection to call retryAnswers after the next header.
-	awaitsHeader atomic.Bool
-	// hasCheckedClock is set once storeFirstSession has run with a session.
-	hasCheckedClock atomic.Bool
-	staged          stagedRequest
+	// hasStoredFirstSession is set once storeFirstSession has run with a session.
+	hasStoredFirstSession atomic.Bool
+	staged                stagedRequest
 
 	mutex   queueMutex
-	failure error // ErrClosed, ErrStorage, ErrFork or ErrWrongAccount
-	fork    forkRecord
-	book    *orderbook.Book
-	account accountState
-	// viewKey is zero if unknown. It is unverified unless account.ViewKey holds it.
-	viewKey ledger.ViewKey
-	// isViewKeyCurrent is the HasViewKey of queries and codes, and hasViewKey that of submissions.
-	isViewKeyCurrent bool
-	hasViewKey       outbox.Lagged[bool]
+	failure error // ErrClosed, ErrStorage or ErrWrongAccount; see getFailure
+	// commitTime is a decaying maximum of the durations of the Store's commits.
+	commitTime time.Duration
 
-	keys      orderbook.KeySource
-	history   paymentHistory
-	deadlines deadlineQueue
-	carrier   carrierState
-	incoming  []IncomingPayment // newest first
-	clock     blockClock
-
-	// listReader is nil unless the wallet is reading the account's latest list, or has read it and entered none since.
-	listReader *orderbook.ListReader
-
-	codeTransitions []chain.Transition
-
-	outbox  outbox.Outbox
-	packets packetState
-	queries queryState
-	parts   partState
-	waiting []waitingAnswer
-
-	// These accumulate until commit.
-	changes          map[string][]byte
-	isAccountChanged bool
-	notifications    []func()
-	isNotifying      bool
+	// Each component uses only those above it.
+	batch          *recordBatch
+	callbacks      *callbackQueue
+	outbox         *outbox.Outbox
+	book           *orderbook.Book
+	blockClock     *blockClock
+	packets        *packetLog
+	deadlines      *deadlineQueue
+	viewKeys       *viewKeyCache
+	balance        *balanceTracker
+	outage         *outageTracker
+	parts          *partTable
+	incoming       *incomingList
+	carrier        *codeCarrier
+	fork           *forkDetector
+	headers        *headerWaitList
+	carriedScanner *carriedScanner
+	reporter       *paymentReporter
+	history        *paymentHistory
+	latestList     *latestListTracker
+	scanner        *sentScanner
+	scanStore      *scanStore
+	reader         *accountReader
+	planner        *queryPlanner
+	codes          *codeEncoder
+	orders         *orderEntry
+	requests       *requestBuilder
+	answers        *answerProcessor
 }
 
 // link is what the wallet uses of its connection.
 type link interface {
-	FindHeader(height uint64) (chain.BlockProof, []chain.Transition, bool)
-	HoldHeader(id connection.HeaderID) error
-	GetLatestHeader() (chain.Header, []chain.Transition)
+	headerSource
+	headerHolder
+	outageLink
+	guardLink
 	GetParameters() chain.Parameters
-	IsConnected() bool
-	GetAcknowledgedCount() uint32
-	GetScheduledTime() time.Duration
-	GetNetworkTime() time.Time
-	GetFirstSessionTime() time.Time
-	GetWorkingSince() time.Time
-	CountSlotsWithoutBlock() uint64
-	RouteToGuard(number uint64)
-	RecordQueryProgress(number uint64)
-	RecordQueryPart(isValid bool)
-	ResetGuard(number uint64)
+}
+
+// committer is the wallet, for the two components that commit during a call.
+type committer interface {
+	commit() error
+	checkActive() error
+	getFailure() error
+	hasFailed() bool
+	recordFailure(err error) error
+}
+
+// callbackQueue holds the callbacks that wait for the mutex to be released.
+type callbackQueue struct {
+	pending   []func()
+	isRunning bool
+}
+
+// queueCallback makes runCallbacks call callback, which may be nil, with value.
+func queueCallback[T any](queue *callbackQueue, callback func(T), value T) {
+	if callback != nil {
+		queue.pending = append(queue.pending, func() { callback(value) })
+	}
+}
+
+// getFailure returns the error that has stopped the wallet, or nil.
+func (w *wallet) getFailure() error { return cmp.Or(w.failure, w.fork.err) }
+
+func (w *wallet) hasFailed() bool { return w.getFailure() != nil }
+
+// recordFailure stops the wallet, and returns err.
+func (w *wallet) recordFailure(err error) error {
+	w.failure = err
+	return err
+}
+
+// checkActive returns an error unless the wallet may sign or carry transactions.
+func (w *wallet) checkActive() error {
+	if !w.hasFailed() && w.book.IsReplaced {
+		return ErrReplaced
+	}
+	return w.getFailure()
 }
 
 // unlock releases the mutex, and starts the goroutine of the queued callbacks unless it is running. A callback never
 // runs on a caller's goroutine, which may hold locks of its own.
 func (w *wallet) unlock() {
-	if !w.isNotifying && len(w.notifications) > 0 {
-		w.isNotifying = true
+	if !w.callbacks.isRunning && len(w.callbacks.pending) > 0 {
+		w.callbacks.isRunning = true
 		go w.runCallbacks()
 	}
 	w.mutex.Unlock()
@@ -101,8 +130,8 @@ func (w *wallet) unlock() {
 func (w *wallet) runCallbacks() {
 	for {
 		w.mutex.Lock()
-		queued := w.notifications
-		w.notifications, w.isNotifying = nil, len(queued) > 0
+		queued := w.callbacks.pending
+		w.callbacks.pending, w.callbacks.isRunning = nil, len(queued) > 0
 		w.mutex.Unlock()
 		if len(queued) == 0 {
 			return
@@ -113,23 +142,6 @@ func (w *wallet) runCallbacks() {
 	}
 }
 
-// queueCallback makes runCallbacks call callback, which may be nil, with value.
-func queueCallback[T any](w *wallet, callback func(T), value T) {
-	if callback != nil {
-		w.notifications = append(w.notifications, func() { callback(value) })
-	}
-}
-
-// stage adds a record to the next commit. A nil value deletes the record.
-func (w *wallet) stage(key string, value []byte) {
-	if w.changes == nil {
-		w.changes = make(map[string][]byte)
-	}
-	w.changes[key] = value
-}
-
-func (w *wallet) stageAccount() { w.isAccountChanged = true }
-
 // stageBook adds the book's changes to the next commit, and returns the changed orders.
 func (w *wallet) stageBook() []*orderbook.Order {
 	changes := w.book.TakeChanges()
@@ -138,18 +150,18 @@ func (w *wallet) stageBook() []*orderbook.Order {
 		if transaction != nil {
 			record = encodeRecord(transaction)
 		}
-		w.stage(formatRecordKey(transactionPrefix, sequence), record)
-		w.setUnacknowledged(sequence, transaction != nil)
+		w.batch.stage(formatRecordKey(transactionPrefix, sequence), record)
+		w.outage.setUnacknowledged(sequence, transaction != nil)
 	}
 	for _, order := range changes.Orders {
 		var record []byte
 		if order.IsFinal() && !order.IsTakeover() {
-			w.addFinal(order)
+			w.history.addFinal(order)
 		}
 		if !order.IsTakeover() || order.Status == orderbook.StatusSent { // Each session schedules its own takeover.
 			record = encodeRecord(order)
 		}
-		w.stage(formatRecordKey(paymentPrefix, order.Number), record)
+		w.batch.stage(formatRecordKey(paymentPrefix, order.Number), record)
 	}
 	return changes.Orders
 }
@@ -158,43 +170,36 @@ func (w *wallet) stageBook() []*orderbook.Order {
 func (w *wallet) commit() error {
 	startTime := time.Now()
 	orders := w.stageBook()
-	w.pruneHistory()
-	w.stageScans()
-	if w.isAccountChanged {
-		w.stage(accountKey, encodeRecord(accountRecord{w.book.Account, w.account}))
+	w.history.pruneHistory()
+	w.scanStore.stageScans()
+	if w.batch.isAccountChanged {
+		w.batch.stage(accountKey, encodeRecord(w.buildAccountRecord()))
 	}
-	changes := w.changes
-	w.changes, w.isAccountChanged = nil, false
+	changes := w.batch.changes
+	w.batch.changes, w.batch.isAccountChanged = nil, false
 	if len(changes) == 0 {
 		return nil
 	}
 	if err := w.config.Store.Commit(changes); err != nil {
-		w.failure = fmt.Errorf("%w: %w", ErrStorage, err)
-		return w.failure
+		return w.recordFailure(fmt.Errorf("%w: %w", ErrStorage, err))
 	}
-	w.account.CommitTime = max(time.Since(startTime), w.account.CommitTime*3/4)
+	w.commitTime = max(time.Since(startTime), w.commitTime*3/4)
 	for _, order := range orders {
-		w.publishOrder(order)
+		w.reporter.publishOrder(order, w.history.byKey[order.Key] != order)
 	}
-	w.publishCarried()
+	w.carrier.publishCarried()
 	return nil
-}
-
-// saveDirectory stores the light client's state.
-func (w *wallet) saveDirectory(state []byte) {
-	w.mutex.Lock()
-	defer w.unlock()
-	if w.failure == nil {
-		w.stage(directoryKey, encodeRecord(state))
-		_ = w.commit() // Recorded in w.failure.
-	}
 }
 
 func (w *wallet) close() {
 	w.mutex.Lock()
 	defer w.unlock()
 	w.failure = ErrClosed
-	if w.deadlines.timer != nil {
-		w.deadlines.timer.Stop()
-	}
+	w.deadlines.stopTimer()
+}
+
+func (w *wallet) handleDeadlineTimer() {
+	w.mutex.Lock()
+	defer w.unlock()
+	w.deadlines.expireAndRearm()
 }

@@ -45,7 +45,7 @@ and only the phones' backoff would help. That was not measured. Scenarios with e
 - The longer idle timeout first applied to all sessions. Crashed phones then got frames and retransmissions for 14 slots.
 - A phone first left an overloaded entry only if the share was still partial when the backup answered. An entry could withdraw it for that round trip.
 - `TestKnownIssueOverloadMakesValidatorsSuspectsOrCostsBlocks` said that 60 phones overload an entry. Without any phone its network halts just the same, since the validators' own datagrams exceed its 10 kB a second.
-  It stays a known issue under that description. `TestPhonesThatSaturateTheEntriesCauseNoSuspectAndCostNoBlock` has a cost that they bear.
+  That was [a loop of retransmissions, and a limit](bugs/retransmission-loop.md). `TestPhonesThatSaturateTheEntriesCauseNoSuspectAndCostNoBlock` has a cost that they bear.
 
 ## Measured
 
@@ -68,9 +68,7 @@ With the share and the deferrals alone, all entries were excluded for a minute. 
 ## What stands in the way
 
 - A cold start far above the capacity takes one to two minutes, since every phone needs a handshake before it can take turns.
-- `overload-uplink.toml` with a drain of 330 s left 7 of 9,295 payments open. All were made in the first 43 s, six were never signed, and the seventh left after 451 s. That fits the wallet's random delay of up to an hour for a phone
-  whose first session came late, but I did not trace it. The two overload scenarios can therefore fail their check with `no_outcome`.
-- With 5 ms a datagram from one instant on, six simulated validators with 120 connected phones had not recovered after ten slots. The measured cost needs two slots to follow such a step, and the validators' own datagrams then fill their cores.
+- `overload-uplink.toml` with a drain of 330 s left 7 of 9,295 payments open. All were made in the first 43 s, six were never signed, and the seventh left after 451 s. That was [the wallet's delay after an outage](bugs/overload-delays-an-hour.md).
 - Phones that move because their entry has failed all go to one backup if there is one cohort. Near the capacity that backup is overloaded until they return.
 - With too few cohorts for the uplink, the hand-off follows the last packets only over several slots. At 5 Mbit/s and eight cohorts, 1.6% of the packets missed it.
 - Middles and exits report only their uplinks. A run in which they are the limit was not made; a unit test covers the reports.
@@ -78,4 +76,23 @@ With the share and the deferrals alone, all entries were excluded for a minute. 
 ## A slower cold start
 
 Three alternating runs of `entry-load.toml` on a quiet machine gave a p99 of 15.61, 15.54 and 15.56 s at f4987e04, and 15.52, 16.14 and 15.53 s at 6bfd8f01; the host withheld CPU time in the second. But in the later commit 3, 7 and 2 of the 50,000 phones
-were not ready 45 s after the start, and in the earlier one none. A short form of the scenario took 49 to 59 s in place of 39 to 40 s, and all of its phones became ready. The cause is not known. The slower search after a deferral is a guess that has not been tested.
+were not ready 45 s after the start, and in the earlier one none. A short form of the scenario took 49 to 59 s in place of 39 to 40 s, and all of its phones became ready.
+
+A trace of each phone's search showed two causes. The burst of handshakes lasts about 5 s, and the entries defer a fifth of the phones. For a minute those then started a round only every 7.5 to 17 s, so each datagram that
+a radio lost cost a slot or two. And a retry within 2 s of the first deferral met the same burst, and was deferred again. The entry's estimate of its capacity explained only single phones, and only on a busy machine.
+
+The table has three runs a row, of 50,000 phones on 12 validators, beside a cold start at five times the capacity. The first two rows ran alternately on one quiet machine, and the last two on another.
+
+| search | the load starts after (s) | phones not ready at the third block | overload: replies by the ninth block |
+|---|---|---|---|
+| before, at 0d0e89ce | 50, 50, 50 | 92, 46, 26 | 5,761, 5,753, 5,685 |
+| An unanswered round is repeated after at most the time since the first deferral. | 30, 50, 50 | 1, 21, 5 | 5,656, 5,899, 5,590 |
+| the same | 50, 50, 20 | 15, 47, 0 | 5,443, 4,799, 5,129 |
+| **Also, the first retry waits half a slot.** | 20, 20, 20 | 0, 0, 0 | 5,137, 5,058, 5,546 |
+
+The host withheld CPU time in the third row, and the runs that ended after 20 s had the most phones connected at the first block. So a part of the last step may be a milder burst. A phone whose own entry defers it once now retries about 2 s later.
+
+| what failed | why |
+|---|---|
+| The shorter rounds also after a deferred one | A phone used up its three deferrals within 20 s, and left its entry. |
+| A backoff from 3 s that restarts at each deferral, in 08da4569 | A saturated entry loses most requests. On a busy machine it answered 3,253 and 3,453 packets in 11 blocks, against 6,525 and 7,671 with the second row and 4,961 and 7,212 with the last. |

@@ -84,3 +84,10 @@ The simulation drew its routes with a label that was not batched. It therefore m
 
 After the cohorts, the shorter packets and the bounded delays, four of the design point's counts of payments were one checkpoint lower than before, and thirteen one or two higher. I repeated two of the four with 300 accounts, against commit 17eaafae. An entry that drops 5% names 48% of the
 payers of lists after 50 payments, and did 59%. One with a tenth of the exits names 55% after 7 under double loss, and did 49%; the standard error of that difference is 4 points. The other two had their old values in a run with other draws.
+
+## The audit of the finished system
+
+The whole simulation ran at e01b21e8, and its candidates for the seven conditions, the outages and the cohorts equal the documented ones. Against release 0.4.0 they differ by at most 4%, in both directions.
+A new capture of `audit.toml` gave an AUC of 0.498 for paying against idle phones. Its two rows about the network's load rose from 0.532 to 0.568 and from 0.940 to 0.995.
+They compare twelve periods on a busy machine and concern every phone alike, so they name no sender. Whether the machine or the code raised them was not examined.
+A new capture of `carried.toml` named 0.4% of the accounts after 40 payments, against 0.3%. A first one was discarded, because the tests beside it starved its phones.

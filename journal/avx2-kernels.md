@@ -1,5 +1,7 @@
 # AVX2 kernels for signatures and X25519
 
+The ten limbs described here were later [replaced by five doubles](validator-cpu.md#limbs-as-doubles). Commit 406d9f0 has them.
+
 ## Problem
 
 With 240 validators on one 32-core Zen 3 machine, checking the blocks' aggregates was 70% of all CPU time and 3 s of the p99. The

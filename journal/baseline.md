@@ -52,3 +52,16 @@ bin/mixledger bench scenarios/small.toml --out runs/small
 Memory is the one figure that got worse, by 43%. The baseline has only IFMA kernels, so it used the portable libraries on this machine while fa83b87 used its AVX2 kernels; the CPU gain includes that difference.
 
 An earlier comparison cut the peak to 60 s. Its p99 was 13.11 to 13.15 s for ed49e7c and 17.31 to 17.39 s for 5575716.
+
+## The finished system
+
+The code of e01b21e8, release 0.4.0 and the baseline ran `small.toml` in one alternating series, beside other scenarios on cores of their own. All confirmed the 43,287 payments.
+
+| | 5575716 | 0.4.0 | e01b21e8 |
+|---|---|---|---|
+| p50 (s) | 11.31, 11.34, 11.34 | 8.35, 8.41, 8.40 | 7.95, 8.00, 7.98 |
+| p99 (s) | 17.39, 17.47, 17.50 | 13.30, 13.37, 13.35 | 12.93, 12.96, 12.95 |
+| all validators (cores) | 0.78, 0.90, 0.93 | 0.44, 0.52, 0.54 | 0.44, 0.48, 0.45 |
+| the largest validator (MB) | 48, 47, 49 | 73, 71, 71 | 77, 82, 80 |
+| phone data (MB per online hour) | 1.089, 1.090, 1.092 | 0.602, 0.608, 0.602 | 0.389, 0.389, 0.389 |
+| frames that miss their slot | | 0, 1, 18 | 57, 0, 2 |

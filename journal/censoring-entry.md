@@ -1,6 +1,6 @@
 # An entry with mix keys censors its phones
 
-[A later fix](bug-censoring-entry.md) dropped the second constraint. Before it: four designs were built and measured, and none meets the constraints, so the phone is unchanged. The
+[A later fix](bugs/censoring-entry.md) dropped the second constraint. Before it: four designs were built and measured, and none meets the constraints, so the phone is unchanged. The
 [thirteenth pass](format-3-review-mix.md) found the defect. The constraints:
 
 1. Nothing that a phone does depends on its payments.

@@ -37,7 +37,7 @@ The two tables above belong here too: they are the price of 0.39 MB an hour in p
 | `TestListOf250RowsOf30BitsTakesSixPackets`, `TestListThatNeedsAProofTakesTwoMoreSlots` | 3 and 5 slots became 6 and 8 | A long list of own money takes twice as long |
 | `TestPacketCapacity`, `TestSinglePaymentsMergeOnlyWhenTheyDoNotFitThePacket` | 4 and 5 transactions in a packet became 3, and 25 merged payments 18 | Less throughput for one phone |
 | `TestStoreWithCommitsOf160MillisecondsLosesNoSlot` | The keys come from `NewKey` | An app with its own keys no longer sustains 30 payments a slot |
-| `TestCarriedCheckGivesANewBalanceAfterAnUnfinishedOne`, `TestCarriersOfOnePayerAllGetTheirPagesFromOneRead` | 24 payments became 12, and 10 became 8 | More codes or replies for one history |
+| `TestCarriedQueryGivesANewBalanceAfterAnUnfinishedOne`, `TestCarriersOfOnePayerAllGetTheirPagesFromOneRead` | 24 payments became 12, and 10 became 8 | More codes or replies for one history |
 | The aged random test | Twice the time for the seller's pages | The same |
 | `TestEveryTransactionOfABusyPayerIsProvenInOneAnswer`, `TestBothPartsFitAtTheLargestAccountCount` | A proof may have two parts. The first no longer counts the kept entries | A balance takes two slots |
 | `TestSellerOfALargeNetworkSeesAnArrivalOneSlotAfterThePayer` | One slot more than when it was written | The guard relay costs a seller 10 s, which is still less than at 17eaafae |

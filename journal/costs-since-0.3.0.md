@@ -1,6 +1,6 @@
 # What the fixes since 0.3.0 cost
 
-Each `bug-*.md` has the reasons. docs/performance.md has the alternating runs of the design point.
+The [bug files](bugs/README.md) have the reasons. docs/performance.md has the alternating runs of the design point.
 
 ## Consensus
 

@@ -168,7 +168,7 @@ A rescuer is an entry: it knows the phone, and can mark a packet by its time for
 | Be silent to an honest entry, so that it reports its isolation. Computed for 30% of the mixes, per slot | 0.17%, with 9 of 12 witnesses; 2.5% for an entry behind three malicious ones | All of nine random middles must be silent | 0.002% |
 | Always claim the predecessor's phones, and wait for radio loss. Moves in 100,000 slots, 4G / 3G | 3 / 6; with bursts 25 / 16 | A ping to the entry beside each step | 0 / 1; with bursts 0 / 11 |
 
-The second row is `go test ./internal/wallet/connection -run FalseRescuer -false-rescue-slots 10000 -v`. Without the claim, 3G with bursts had no move. I did not trace the remaining 11. A second witness,
+The second row is `go test ./client/connection -run FalseRescuer -false-rescue-slots 10000 -v`. Without the claim, 3G with bursts had no move. I did not trace the remaining 11. A second witness,
 which the phone would ask, might remove most of them; not built. The first rule has a cost, not measured: an entry that is cut off together with some middles mostly needs the slower test of 2 s.
 
 `mixledger audit --only "false rescues" --accounts 400`, one seed, first guess right after 1,000 payments:

@@ -73,7 +73,7 @@ The third skipped those two checks, because the driver expected the upgrade that
 |---|---|---|---|
 | 1 | A validator that was removed while offline let a request wait for two minutes, and then called it pending | Bug: false message | Fixed in 6bfd8f01 |
 | 2 | An author that caught up past the application of its proposal called it superseded | Bug: false outcome | Fixed in 6bfd8f01 |
-| 3 | Shards from substitutes that arrive before the proposer's heartbeat are dropped as invalid | Bug: slow | Open, in the README |
+| 3 | Shards from substitutes that arrive before the proposer's heartbeat are dropped as invalid | Bug: slow | Fixed |
 
 **1** stopped the third run's proposals. Such a validator gets no further block, so its directory still lists it. It now also consults the latest certified roster.
 A request that is already waiting when the validator learns of its removal still times out with the old message; its repetition is refused.
@@ -82,7 +82,7 @@ A request that is already waiting when the validator learns of its removal still
 The tests of 1 and 2 fail without the fixes, and passed 60 times with them.
 
 **3** was [suspected](several-layers.md) after a saturated run. A test of one stream confirms that such shards are lost, and the lane is then incomplete until a repair. It does not show that this caused that run's count.
-It needs over 36 relays, which none of these runs had. A buffer would have to return relay duties and restored stripes later, and there was no time to test that under load.
+It needs over 36 relays, which none of these runs had. Such a shard now waits in the round's buffer for early messages, and is handled again when the relays are named, which also restores a substitute's duty to relay it. Tests of one stream and of one replica cover that; its gain under load was not measured.
 
 ## Not covered
 

@@ -69,7 +69,7 @@ The checker's other reports were accounts whose file copies had all stopped, whi
 | 1 | Arrivals advanced a balance past another wallet's payments | Bug: wrong result | Fixed in b64337a5 |
 | 2 | `bench invariants` debited a payout from its field worker | Bug in the checker | Fixed in 60fb56a6 |
 | 3 | A wallet that kept paying never completed a query | Bug: stall | Fixed in b64337a5 |
-| 4 | In very large blocks, such a wallet completes it with its old balance | Bug: stale result | [Fixed](bug-stale-balance.md) |
+| 4 | In very large blocks, such a wallet completes it with its old balance | Bug: stale result | [Fixed](bugs/stale-balance.md) |
 | 5 | A seller who pays and checks its balance sees some arrivals 11 slots late | Slow | Open, under the README's wait of 20 s or more |
 
 **1** came from reading `creditArrivals`. The wallet runs then showed it: 161 balances of accounts with a second wallet were above the ledger's at their height, such as 43.59 for 16.72.
@@ -81,7 +81,7 @@ With a payment in every one, two or three slots, `RequestBalance` did not end in
 
 **4** remains of 3. The outdated statement ends the request, and its balance is not adopted. A confirmation's sealed balance makes up for that, except in blocks of over about 20,000 payments.
 With sealed balances ignored in the wallet, which imitates such blocks, six completed requests left 999,940 at height 2, while the ledger had 1,049,940 at height 65. A payment in every fourth slot gave the right amount.
-`TestBalanceCheckOfABusyWalletInLargeBlocksGetsTheNewBalance` showed it with the wallet unchanged, in simulated blocks with 23,500 further payments, whose signatures are not checked.
+`TestBalanceQueryOfABusyWalletInLargeBlocksGetsTheNewBalance` showed it with the wallet unchanged, in simulated blocks with 23,500 further payments, whose signatures are not checked.
 A test exit cannot imitate these by removing the sealed balance, since the item's digest covers it. Without the further payments, the same test gets the right balance.
 That control exposed a first version of the test, which was stale with small blocks too: its only earlier statement was of height 0, after which the wallet opens no sealed balance.
 The wallet could adopt any statement above its balance's height, less the own payments that it has proven after that statement.

@@ -23,7 +23,7 @@ A limit has a sentence in its guide, and a `TestLimit…` test that asserts what
 ## Bugs
 
 **A validator that was offline at its removal kept its vote key.** Fixed: a certified transition erases it. The earlier rule waited for the validator's own block, since the transition
-might be of another chain (bug-retired-vote-key.md). That protected one key in a fork, which is beyond the model, and left keys on disk in ordinary use. It also protected little:
+might be of another chain (bugs/retired-vote-key.md). That protected one key in a fork, which is beyond the model, and left keys on disk in ordinary use. It also protected little:
 the members that followed the abandoned chain erased theirs anyway. A validator that knows of a fork still erases nothing. `TestTransitionAboveTheLastBlockErasesNoVoteKey` asserted
 the old rule, and `TestValidatorThatIsRemovedWhileOfflineErasesItsVoteKey` plays its schedule.
 `TestRemovalIsFinalOnlyFromFormat4AndWithoutAKnownFork` extends `TestRemovalIsFinalOnlyInTheCurrentFormat`.

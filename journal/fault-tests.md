@@ -360,8 +360,8 @@ All 18 scenarios ran under both schedules at f28d080, beside testers' networks, 
 
 | run | failure | cause |
 |---|---|---|
-| `disks`, `poisson` | The old disk could not be copied | [A bug of the benchmark](bug-pause-returns-early.md) |
-| `carried-churn`, `poisson` | Two payments stayed unsigned | One [bug](bug-outage-flags.md); the other is [probably another](bug-delay-counts-packets.md) |
+| `disks`, `poisson` | The old disk could not be copied | [A bug of the benchmark](bugs/pause-returns-early.md) |
+| `carried-churn`, `poisson` | Two payments stayed unsigned | One [bug](bugs/outage-flags.md); the other is [probably another](bugs/delay-counts-packets.md) |
 | `layer-loss`, `slotted` | No onion in 48 slots | About 320 phones sent one packet up to 2 s late, at the same instant |
 | `every-action`, `poisson` | One report after 65.5 s | The worker restarted that phone 1.2 s late |
 | `slow-links-large-blocks`, both | Late reports; underfull blocks | The workers were 1.6 and 3.8 s behind |
@@ -376,7 +376,7 @@ control is not exact. `halt-15-min` was left out for its length.
 
 | run | failure | cause |
 |---|---|---|
-| `phones` | 44 payments stayed unsigned | [A bug](bug-backup-session-loses-clock-lag.md) |
+| `phones` | 44 payments stayed unsigned | [A bug](bugs/backup-session-loses-clock-lag.md) |
 | `carried-churn` | 4 payments had no outcome | Two were unsigned on one phone, perhaps from that bug. Another's phone had been offline for 184 s, and the fourth reached its carrier 38 s before the end. |
 
 Each scenario then ran once with that fix, and passed under both schedules. The documented delay after a long outage can exceed the drain of `carried-churn`, so it may fail again.
@@ -384,5 +384,5 @@ Each scenario then ran once with that fix, and passed under both schedules. The 
 ## A test that fails once in 200 runs
 
 `client.TestOneOfThreeRunningCopiesConfirmsAPayment/7s` failed 5 of 1,000 runs. The traces show fair turns at the entry. With three copies, each waits 160 s for its turn,
-which is an outage, so its payment gets the [documented delay](../docs/client.md#after-an-outage). A delay that ended with the turn was drawn again, which is [fixed](bug-delay-drawn-again.md).
+which is an outage, so its payment gets the [documented delay](../docs/client.md#after-an-outage). A delay that ended with the turn was drawn again, which is [fixed](bugs/delay-drawn-again.md).
 The test and its 20 minutes are unchanged.

@@ -492,7 +492,7 @@ The last row is outside the documented use of `PrepareCorrection`, whose list wa
 
 The first rule costs two slots after a scan, or one more balance code offline. Checking again after every outage was rejected by reasoning: sessions
 that are shorter than a check would never sign the list (`TestListIsPaidInSessionsOfOnePacketBetweenOutages` guards that). Waiting for every unexplained entry would pause
-a list with rejected rows at each lost answer, and make a packet depend on the previous reply (`TestLostAnswersCauseNoFurtherCheckOfAList`).
+a list with rejected rows at each lost answer, and make a packet depend on the previous reply (`TestLostAnswersCauseNoFurtherQueryForAList`).
 
 No defect was found in 548b62e and 5fe16e5 themselves. An order below `FirstUnchecked` has always had a proof, and an inherited payout moves none of the wallet's money.
 
@@ -501,7 +501,7 @@ No defect was found in 548b62e and 5fe16e5 themselves. An order below `FirstUnch
 | A proof from before the list | Real: the first two rows. An old balance answer that is scanned just before the query stays a limit, which the guide now names. The phone has no trusted clock to date it |
 | The tick outside the mutex | Real: the fourth row |
 | The hint of `retry` | Fixed: `TestRefusalOfARetrySuggestsNoID` |
-| The estimate of a list | It was 13 s for a list that took 34 s, and is now within 2 s when the list is entered: `TestEstimateIncludesTheCheckOfAList` |
+| The estimate of a list | It was 13 s for a list that took 34 s, and is now within 2 s when the list is entered: `TestEstimateIncludesTheQueryForAList` |
 
 From seed 1,300,000 on, `TestRandomListsWithRandomKeys` passed 400 seeds, `TestRandomOperations` 300, and `TestRandomLists` and `TestRandomCommands` 20 each.
 The end-to-end tests of the page, the copied wallet and the offline wallet across the upgrade passed.

@@ -13,22 +13,22 @@ block of format 4 sets it. test/upgrade runs from all three releases, and throug
 
 | change | reason |
 |---|---|
-| Proposals and freezes can sign a known height: first byte + 64 | [Delayed instructions](bug-delayed-instructions.md), [equal issues](bug-expired-proposal.md) |
-| The slot peaks in the counters; a block's slot precedes the expiry of its proposals | [Expiry](bug-expired-proposal.md) |
-| A payout's revision height; the digest of an incomplete approval is no base | [Delayed instructions](bug-delayed-instructions.md) |
+| Proposals and freezes can sign a known height: first byte + 64 | [Delayed instructions](bugs/delayed-instructions.md), [equal issues](bugs/expired-proposal.md) |
+| The slot peaks in the counters; a block's slot precedes the expiry of its proposals | [Expiry](bugs/expired-proposal.md) |
+| A payout's revision height; the digest of an incomplete approval is no base | [Delayed instructions](bugs/delayed-instructions.md) |
 | No office transaction in the block that adopts the stake's roles; no row from a revoked payer | The same |
 | A correction with a new source refunds the earlier one, and its record says so | A worker who had funded a payout by mistake lost that money to the office |
-| A base that binds the source, which a new source needs; the source of paid rows; no refund to a revoked payer (outcome 31) | [Corrections](bug-office-corrections.md) |
-| One equal row repeats a payout. First byte 59 names several; a payout stores its names, the heights of corrected rows, and its paid rows once its pages are deleted | [Shared rows](bug-shared-rows.md) |
-| The order of payouts that are not funded, and the inferred names of those from before format 4 | [Old payouts](bug-old-payout-order.md) |
-| A later row at another amount is covered if a named payout pays its account | [Week before last](bug-week-before-last.md) |
-| The salt of a payout's latest approval, which an offline correction signs in first byte 59; the heights of restored roles (outcome 32) | [Delayed instructions](bug-delayed-instructions.md) |
-| Outcome 28 | [Already paid](bug-already-paid-amount.md) |
-| Outcome 33 | [Equal issues](bug-expired-proposal.md) |
+| A base that binds the source, which a new source needs; the source of paid rows; no refund to a revoked payer (outcome 31) | [Corrections](bugs/office-corrections.md) |
+| One equal row repeats a payout. First byte 59 names several; a payout stores its names, the heights of corrected rows, and its paid rows once its pages are deleted | [Shared rows](bugs/shared-rows.md) |
+| The order of payouts that are not funded, and the inferred names of those from before format 4 | [Old payouts](bugs/old-payout-order.md) |
+| A later row at another amount is covered if a named payout pays its account | [Week before last](bugs/week-before-last.md) |
+| The salt of a payout's latest approval, which an offline correction signs in first byte 59; the heights of restored roles (outcome 32) | [Delayed instructions](bugs/delayed-instructions.md) |
+| Outcome 28 | [Already paid](bugs/already-paid-amount.md) |
+| Outcome 33 | [Equal issues](bugs/expired-proposal.md) |
 | A mix key announcement also signs the mix key of its roster entry | A replayed one restored a replaced key |
-| Durations of at most two years | [Parameters](bug-parameter-limits.md) |
-| Order IDs, with first bytes 12 and 13, section `0xa2` and outcome 44; a known count in every part of a list, with first bytes 14 and 15; row and tag records | [Copies paid twice](bug-copies-pay-twice.md) |
-| The repeat of a rejected payout row says if the payout is closed or has paid the recipient | [Mismatched rows](bug-mismatched-row.md) |
+| Durations of at most two years | [Parameters](bugs/parameter-limits.md) |
+| Order IDs, with first bytes 12 and 13, section `0xa2` and outcome 44; a known count in every part of a list, with first bytes 14 and 15; row and tag records | [Copies paid twice](bugs/copies-pay-twice.md) |
+| The repeat of a rejected payout row says if the payout is closed or has paid the recipient | [Mismatched rows](bugs/mismatched-row.md) |
 | A received entry has the order ID of its part | Nothing else ties a direct payment to its sale. It costs 7 B of ID and up to 3 B of sender in a page |
 | `alternative_mixes` | Release 0.3.0 cannot decode it. It needs no rule, since validators now build only blocks of format 4 |
 
@@ -57,7 +57,7 @@ A block that was built before the expiry can still be committed after it, if a h
 | **Height 0, or `--known-block`** | Chosen. Any earlier equal issue rejects theirs, and the message names the flag |
 
 Height 0 would also reject every offline correction, and every offline weekly payout once an earlier week was corrected. So a correction then signs the salt of the approval that it replaces, and `--repeats`
-counts as knowledge of the named payout's first approval. With a known height, the salt still counts, and a name [only up to that height](bug-offline-known-block.md). A redemption keeps its repeat slot for the six-day rule, where a wrong clock can only reject too much or skip that extra check.
+counts as knowledge of the named payout's first approval. With a known height, the salt still counts, and a name [only up to that height](bugs/offline-known-block.md). A redemption keeps its repeat slot for the six-day rule, where a wrong clock can only reject too much or skip that extra check.
 
 **A superseded freeze is signed again** by the waiting command. Otherwise a validator could prevent a freeze by showing a block from before the last unfreeze.
 At first any unfreeze superseded any freeze, and a tester's registrar kept an approver on a slow link from freezing. An unfreeze now supersedes only what it could have lifted.

@@ -56,6 +56,37 @@ Overdue payments by block after the 120 s halt of `halt-backlog.toml`, with its 
 **Wrong first.** The entry compared each block's slot with its predecessor's. After a blackout the first block often has the previous slot and the second follows within a second, so neither was announced,
 and three quarters of the backlog lost a slot. It now compares with the last header that it sent to its phones.
 
+## Busy senders
+
+After `blackout.toml` and `shutdown.toml`, the last payments needed four blocks after the first, against a target of three. The guess was that their queues fill several packets.
+The ledger showed that the first two packets of those senders held three payments each, and only later ones 15. A phone signs new payments in four packets before it counts the chain as halted.
+Those transactions take 79 B or more each and cannot be merged, so their resends filled two packets while the queue waited.
+
+| option | result |
+|---|---|
+| Always merge the payments of a packet | Not built. The history does not disclose a merged payment, so a restored wallet must ask about it. |
+| Sign the open rows again as one transaction | Not built. They would change their sequence numbers while the old transactions can still execute. |
+| Sign nothing while an own transaction is overdue | Not built. After every failed mix, a busy sender's new payments would lose a slot. |
+| **Once a block is a slot overdue, sign only what fits one packet beside the open transactions** | Built in d5e9cd7e. A phone that has only lost a frame is limited too, for one packet. |
+
+The copies of both scenarios have 24 validators, 6,000 phones and 75 payments a second, which gives the busiest sender the rate that it has at full size. Each row is one run on a shared machine, and every record passed its check.
+Two further runs were discarded, because their phones lacked CPU time.
+
+| scenario | build | first block, s into its slot | payments by packet after the halt | blocks after the first |
+|---|---|---|---|---|
+| blackout | before | 6.8 | 8,670; 660; 104; 11 | 5 |
+| | after | 6.3 | 8,626; 757; 27 | **3** |
+| shutdown | before | 6.2 | 10,619; 961; 154; 29 | 4 |
+| | after | 6.6 | 10,653; 1,077; 65 | 4 |
+| | after | 6.7 | 10,641; 1,089; 62 | 4 |
+
+So the backlog takes three packets in place of four. That is the floor for a sender with 33 to 36 payments under keys of its own: one packet of resends, and 15 payments in each further one.
+The target is met if the first block comes in the first 6.5 s of its slot, and missed by one block otherwise. Holding a late first block until the next boundary would meet it always, and confirm no payment sooner.
+
+The rule gains more after a partition, whose first block executes what the phones sent during it. Each resend then fetches a few outcomes, and their items expire after three blocks, so the rest needed pages of the history.
+In `promise-check.toml` on 72 validators, 145 senders had a payment open 48 s after the healing before the change, and 6 after it (one run each). The second run's first block was announced and the first run's was not, which explains one slot of that.
+In simulated time, a sender with three payments a slot needed 4 to 7 blocks before and 2 or 3 after (12 seeds).
+
 ## What remains
 
 A wallet that is opened during a halt, and connects only after the first block, has no header from before the halt. It counts the time since `Open` as its own outage.

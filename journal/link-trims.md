@@ -7,7 +7,7 @@ A phone used 0.60 MB an hour, or 1,670 B a slot, for a payment of 84 B. The targ
 
 ## Each change
 
-`go test ./internal/wallet/connection -run LinkBudget -v -link-slots=360`, which is 4,320 slots a link, with IP and UDP headers. The mean weighs 4G, 3G and 2G by 40%, 50% and 10%.
+`go test ./client/connection -run LinkBudget -v -link-slots=360`, which is 4,320 slots a link, with IP and UDP headers. The mean weighs 4G, 3G and 2G by 40%, 50% and 10%.
 
 | after | commit | 4G | 3G | 2G | mean, MB an hour | gain |
 |---|---|---|---|---|---|---|

@@ -164,7 +164,7 @@ holds a confirmation or about eight arrivals there, and a backlog beyond four bl
 | tests | change |
 |---|---|
 | Those of `client` that count the slots of a first balance, or expect it in a first confirmation | They run with 15 accounts, where one answer still holds it. `large_network_test.go` counts the slots with 5,000 |
-| `TestPagesOfAnOldCodeEndItsBackoff`, `TestExpiredCodeIsProvenVoid`, three of `resume_test.go`, the aged random test's seller, `TestCarriedCheckGivesANewBalanceAfterAnUnfinishedOne`, `TestCarriersOfOnePayerAllGetTheirPagesFromOneRead` | Their limits or counts follow the page's size |
+| `TestPagesOfAnOldCodeEndItsBackoff`, `TestExpiredCodeIsProvenVoid`, three of `resume_test.go`, the aged random test's seller, `TestCarriedQueryGivesANewBalanceAfterAnUnfinishedOne`, `TestCarriersOfOnePayerAllGetTheirPagesFromOneRead` | Their limits or counts follow the page's size |
 | `TestPollingForIncomingPaymentsAsksForPagesOnlyAfterAChange` | It now expects no page query at all |
 | `TestAnswersFitAtTheLargestAccountCount` | `TestBothPartsFitAtTheLargestAccountCount` |
 

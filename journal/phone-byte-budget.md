@@ -31,6 +31,20 @@ Six of 168 phones on 4G exceeded 1.5 in the first minute. A probe beside the fir
 Failover is unchanged. With two neighbouring entries dead (`-run FailoverBudget -failover-phones 100`), 0 of 732 phones lost a second slot, against 2 of 746 before.
 The bound of 60 slots for each faulty entry held for 300 seeds of `RandomFaulty`.
 
+## With the packets of format 5
+
+The budget is now a minute's usual bytes [in both directions](link-trims.md#limits-that-followed-the-frames-size). In one capture of a blackout with 6,000 phones, these are the bytes sent in its first minute.
+
+| link | median; maximum | times the usual uplink | times the usual bytes of both directions |
+|---|---|---|---|
+| 4G | 5,033; 6,637 B | 1.75; 2.31 | 0.76; 1.00 |
+| 3G | 4,896; 5,945 B | 1.51; 1.83 | 0.70; 0.85 |
+| 2G | 8,162; 8,640 B | 1.22; 1.29 | 0.77; 0.82 |
+
+No phone used more data than usual, but most on 4G and 3G sent over 1.5 times their usual uplink, which has shrunk while handshakes and status requests have not. On 4G that limit is 4,300 B.
+Six onions take 2,250 B, the first one's three retransmissions 1,125 B, the pings 570 B and one handshake 713 B, which exceeds it before the first poll. A failover within one slot needs all of those,
+and the phone cannot yet tell one dead entry from a blackout. So the limit on the uplink alone is out of reach for the first minute.
+
 ## What failed
 
 | attempt | what happened |

@@ -164,4 +164,4 @@ and 1.0% on 2G before the change. The slot frame's median arrival moved by 2 ms 
 ## Loss changes the rate on the wire
 
 `connection.TestKnownIssueLossChangesTheRateOnTheWire` shows it for retransmissions and for the probes that follow a lost one. Neither depends on payments.
-Without retransmission, 2G missed 5.25% of its slots (the table above). Without further probes, a censoring entry keeps its phones: see [bug-censoring-entry.md](bug-censoring-entry.md).
+Without retransmission, 2G missed 5.25% of its slots (the table above). Without further probes, a censoring entry keeps its phones: see [bugs/censoring-entry.md](bugs/censoring-entry.md).

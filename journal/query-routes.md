@@ -22,7 +22,7 @@ that are online 60% and check weekly / that are online 3% and check daily; the a
 | 4. A fresh exit relays the encrypted query to the guard | 8.7% / 19% | 0% / 0% | **18% / 100%** |
 | 5. It relays cover too, and cannot tell the two apart (built) | **9.6%** / 19% | 0% / 0% | 10% / 10% |
 
-The zeros hold by construction; `TestChecksTakeFreshExits` and `TestLinksDoNotShowWhatAPacketHolds` check that of the code. The table has no payments. These effects on them are reasoned, unless they say otherwise:
+The zeros hold by construction; `TestQueriesTakeFreshExits` and `TestLinksDoNotShowWhatAPacketHolds` check that of the code. The table has no payments. These effects on them are reasoned, unless they say otherwise:
 
 | design | effect on payments |
 |---|---|

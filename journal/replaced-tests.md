@@ -123,7 +123,7 @@ The exemption still applies to 1 of seeds 22,000 to 24,999.
 
 ## The connection's test wallet
 
-The wallet of the tests in `internal/wallet/connection` kept only its last answer while it waited for a header. It now keeps four, as the real wallet
+The wallet of the tests in `client/connection` kept only its last answer while it waited for a header. It now keeps four, as the real wallet
 does (`maxWaitingAnswers`), so that headers which are one slot late do not count as a stall. That is **weaker** only where a header follows a later answer.
 No limit changed, and the package's earlier tests passed with the former wallet before the seventh pass.
 
@@ -197,7 +197,7 @@ A second language model judged it as strict: the call must still fail, and with 
 ## Since 0.3.0
 
 A language model that wrote none of the changes read every changed test from 518807f to 92d8829. Of 38 groups of changes, 22 were as
-strict, and 10 were looser by a cost that a `bug-*.md` records. Six had been loosened without one, and were then repaired without a
+strict, and 10 were looser by a cost that a [bug file](bugs/README.md) records. Six had been loosened without one, and were then repaired without a
 second reading: the simulator's pending removal and its first seeds, four pruning tests, two checks of `TestRandomOperations`, and the
 mix harnesses' default. [weakened-tests.md](weakened-tests.md) has the later state of each.
 

@@ -65,7 +65,7 @@ Traces of a seller with random arrivals and own payments showed four more causes
 | cause | rule |
 |---|---|
 | An own payment took two packets, the second being its blind repeat. Queries then had to displace new payments, which gave the payers a p99 of 17.5 s. | A query for incoming payments takes each packet that would only repeat own payments. A lost payment of such a phone costs two slots and not one. Carried payments keep their repeats. |
-| A seller who is paid in every block needed a statement every 60 blocks, and after own payments in large blocks. That took three packets. | [Arrivals prove the balance](bug-stale-balance.md#arrivals-hid-the-funding-of-a-payout), which replaces rule 3. |
+| A seller who is paid in every block needed a statement every 60 blocks, and after own payments in large blocks. That took three packets. | [Arrivals prove the balance](bugs/stale-balance.md#arrivals-hid-the-funding-of-a-payout), which replaces rule 3. |
 | Arrivals that came while a gap was open were discarded. | They are listed at once, and their reading follows the open one. |
 | After a gap, the third packet asked for a page that the backlog had just made needless. Three slots then accumulated, which made the next gap. | While gaps recur, the packet after a gap's query asks for newer arrivals. Doing so after a first gap too made a lost backlog cost two slots. |
 
@@ -83,7 +83,37 @@ Payments that are listed one slot after their block, and the longest wait in slo
 Own payments that lost a slot to a query fell from 11 to 2 of 96, at one arrival a slot. With six arrivals a slot and an own payment in every third, the longest wait fell from 9 slots to 4, so
 `TestKnownIssueBusySellerWhoAlsoPaysFallsBehind` is now a case of `TestBusySellerWhoAlsoPaysKeepsUp`, with the same limit. [seller-wait.md](seller-wait.md) has the benchmark's runs.
 
+## A third pass
+
+The p99 of 80 s in `sellers.toml` belongs to one seller, who gets 6.5 payments a slot and pays in a third of the slots. All 58 waits of over 40 s were its own. Only the direct repeat of a query got a backlog,
+so an own payment in that packet left the gap to pages. A page holds 16 entries, and the next can be named only two packets later. The packet in between often repeated the page.
+
+A guard keeps no state, so any query with the repeat's selector gets the backlog. The wallet now asks for it once after each gap, and for pages only afterwards. It keeps a backlog, which can close the next gap too.
+These are the mean and the p99 of the waits, in slots, with Poisson arrivals in four runs of 80 slots in virtual time.
+
+| arrivals a slot; own payments a slot | before | no repeated page | and the backlog for gaps of over 16 | the backlog for every gap (built) |
+|---|---|---|---|---|
+| 3; none | 1.02, 1 | 1.00, 1 | 1.00, 1 | 1.01, 1 |
+| 3; 0.3 | 1.95, 6 | 1.84, 6 | 1.84, 6 | 1.94, 6 |
+| 6; none | 2.02, 5 | 2.09, 5 | 2.09, 5 | 1.72, 4 |
+| 6; 0.3 | 4.18, 13 | 3.95, 13 | 3.25, 9 | 3.16, 8 |
+| 9; none | 4.61, 20 | 4.19, 20 | 2.96, 6 | 2.68, 6 |
+
+The two middle columns also made a lost first backlog cost two slots, which the last does not. A longer search of the test with twin wallets then found [an older leak](bugs/renewed-request-ignores-statement.md).
+
+The scenario ran with the seeds 1, 2 and 3 on a shared machine, and every record passed its check.
+
+| | before | after (d9be0c97) |
+|---|---|---|
+| All sellers: p99, s | 79.7, 40.2, 40.2 | 60.1, 40.5, 40.2 |
+| All sellers: maximum, s | 80, 70, 70 | 70, 51, 60 |
+| Idle sellers: p99, s | 10.9, 11.3, 11.8 | 11.9, 11.4, 10.8 |
+| Payers: p99, s | 12.9, 12.8, 12.7 | 12.7, 12.6, 12.6 |
+
+An intermediate build had 19.8 s for the idle sellers of seed 2. Two of its three long waits occur in the old build too, where one falls just outside the definition of idle.
+
 ## What stands in the way
 
 - A proven answer and a backlog together hold 26 entries. A seller who keeps 70% of its packets for queries can thus read nine a slot at best, and waits for minutes near that rate.
-- Only the oldest gap is asked for. A page takes two packets to change the query, so a later gap waits up to five slots.
+- Only the oldest gap is asked for. Backlogs from any count, asked in consecutive packets, would carry 20 entries a packet. That needs another kind of query, and was not built.
+- Three own payments in a row take the packets of 2.7% of the arrivals, so the p99 stays at [40 s](seller-wait.md#the-floor) however fast a backlog is read.

@@ -33,7 +33,7 @@ In the last build an idle seller's median was 10.2 s, and its p99 30 to 60 s. Th
 | Payers: p99, s | 17.6, 17.2, 16.3 | 12.8, 13.3, 12.8 | 12.9, 15.3, 12.7 |
 | The entries reply, ms after the boundary | 1,502, 1,514, 1,519 | 1,498, 1,533, 1,504 | 1,590, 1,592, 1,553 |
 
-So a seller who is not paying meets the target of 15 s at the p99. After [the item's blinding](bug-stale-balance.md#arrivals-hid-the-funding-of-a-payout) was added, that p99 was 11.2, 20.6 and 11.7 s in one series, and 21.4, 11.6 and 11.4 s in another.
+So a seller who is not paying meets the target of 15 s at the p99. After [the item's blinding](bugs/stale-balance.md#arrivals-hid-the-funding-of-a-payout) was added, that p99 was 11.2, 20.6 and 11.7 s in one series, and 21.4, 11.6 and 11.4 s in another.
 Both ran on starved cores, where 87 to 2,431 frames missed their slots. Earlier runs of the scenario had 9 to 29.
 
 ## The slot's own block

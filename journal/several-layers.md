@@ -88,6 +88,31 @@ I did not trace the last two. Alone, each of five kinds of sick entry cost its p
 A run of 21d27908 with 240 validators and 16,000 phones saturated its 20 cores: blocks took 3.6 s or more, and a phone worker lagged by 2 s. It broke `missed_deadline`, `send_rate`, `slow_recovery` and, for 30 payments after a drain of only 100 s, `no_outcome`.
 It also counted 12,429 `invalid shard` beside three substitutions. Those may be shards that overtook the proposer's heartbeat, which are not buffered.
 
+### At full size
+
+The summary's `outside_halts` now defines the figure. One run of 86e0bb39 on 240 machines broke no rule, and had **33.9 s** for its 214,560 such payments. A phone worker lagged by up to 1.3 s.
+A p99 of 26 s allows 1% of them to be slower.
+
+| payments | share of all | their p99 | slower than 26 s, as a share of all |
+|---|---|---|---|
+| single | 92% | 26.3 s | 1.05% |
+| list rows | 3% | 138 s, since some lists lasted into the halt | 0.85% |
+| carried | 5% | 43.7 s | 0.28% |
+
+So lists and carried payments alone exceed that share. No fault costs a *phone* two slots as a rule. A payment loses its second slot in these ways; the shares are those of single payments.
+
+| cause | share | why it stays |
+|---|---|---|
+| The next packet holds something else: a carried code, the next part of a list, or new payments. `lost_slots` calls that `late_handoff`. | 0.37% | A packet must not depend on the previous reply, so a lost item takes precedence only two packets later. |
+| It has already waited behind a list, a code or a halt's backlog | 0.36% | One packet holds 38 unsorted rows, so a list of 120 that the balance does not cover takes four without any fault. |
+| The second slot's block is late | 0.21% | It needed round 2, and was committed at 5.0 s. |
+| A second mix fails | 0.10% | A link that is down for 6 s in every 17 s counts as flapping only from its second outage. |
+
+I traced the first cause in a copy with 72 validators and 3,000 phones, whose ledger shows what each packet held. That copy had 29.6 s, and 28.0 s after [a change for halts](halt-is-no-outage.md#busy-senders); its single payments had 23.4 and 23.5 s (one run each).
+
+A phone knows from the suspicion certificate that its last path had a dead mix, and could resend that packet first. That would remove the first cause for about 0.4%, which does not suffice.
+But only a phone that gets the certificate in time would send the duplicate, and its entry decides that, so an exit could tell slow or chosen phones. It was not built. No other idea is left.
+
 ## The second wave
 
 Not built. With a quarter of the middles or exits dead, only a failure between about 3 s before the boundary and the replies still costs a slot. In `TestQuarterOfALayerFailsWithAtMostOneLostSlot` with `-instant-step 1s`, on lossless links,

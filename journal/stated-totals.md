@@ -1,8 +1,8 @@
 # Stated totals in place of word lists
 
 **Problem.** The payout reader tried to understand what a clerk had written around and beside the amounts: cancellation phrases in nine languages,
-632 lines of CLDR currency names, scales ("in thousands") and colour legends. Two rounds of fixes (bug-cancelled-rows.md, bug-foreign-currency.md,
-bug-title-and-legend-rules.md) left seven known issues. Four paid wrongly ("left the camp", "quid", "x1000", an unquoted `12,3` among rows with a count),
+632 lines of CLDR currency names, scales ("in thousands") and colour legends. Two rounds of fixes (bugs/cancelled-rows.md, bugs/foreign-currency.md,
+bugs/title-and-legend-rules.md) left seven known issues. Four paid wrongly ("left the camp", "quid", "x1000", an unquoted `12,3` among rows with a count),
 and three refused clean files ("ALL", "the currency rate", "Void unless signed:"). Each widening of a list moved cases from the first group to the second.
 
 **Options.**
@@ -59,11 +59,11 @@ the transaction's first byte would have kept some proposals of 0.3.0 alive, but 
 
 | test | why it is a limit |
 |---|---|
-| `TestLimitRowsThatFormat3DeletedAreForgotten` | An earlier release deleted the rows from the state (bug-shared-rows.md) |
+| `TestLimitRowsThatFormat3DeletedAreForgotten` | An earlier release deleted the rows from the state (bugs/shared-rows.md) |
 | `TestLimitRowsBeyondTheKeptLimitAreForgotten` | A bounded state cannot hold all paid rows. Two approvers must also state that total under a new name |
 | `TestLimitPayerOfAnUnfundedPayoutSendsASupersededRowAlone` | Only in a payout from before 0.3.0, whose payer holds the money: the payment has the bytes of a purchase |
-| `TestLimitKeyReplacedInFormat1GetsAnAccountAgain` | The state of 0.1.0 kept no retired keys, and every validator that answers must lie (bug-format-1-evidence.md) |
-| `TestLimitBriefJumpForwardVoidsAProposal` | It needs wrong clocks on most of the stake, and costs two signatures (bug-expired-proposal.md) |
+| `TestLimitKeyReplacedInFormat1GetsAnAccountAgain` | The state of 0.1.0 kept no retired keys, and every validator that answers must lie (bugs/format-1-evidence.md) |
+| `TestLimitBriefJumpForwardVoidsAProposal` | It needs wrong clocks on most of the stake, and costs two signatures (bugs/expired-proposal.md) |
 | `TestPayableRowNamesItsBlockAndTime` | A machine with a slow clock and one lying validator has nothing to compare with. The report is true of the block that it names |
 
 ## Earlier reproductions

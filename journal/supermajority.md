@@ -2,7 +2,7 @@
 
 ## Problem
 
-[Restored disks must not confirm each other](bug-restored-disks-fork.md), so after a stop of over two-thirds of the stake the chain waited for every member.
+[Restored disks must not confirm each other](bugs/restored-disks-fork.md), so after a stop of over two-thirds of the stake the chain waited for every member.
 With 30 real validators, 21 lost power and one never returned: the other 29 saved no block until they approved a restart. At 99% availability all of 240 run 9% of the
 time, so nearly every blackout needed 161 operators. Single reboots during an internet shutdown had the same effect, since each uses up a trusted process.
 

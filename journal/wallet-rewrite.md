@@ -67,7 +67,7 @@ W2 and the first two of W7 survived the first version for 150 s. Its history of 
 | The same | A sale that 0.3.0 paid, on an upgraded backup | `TestUpgradedBackupDoesNotRepeatWhatItsOriginalPaid` |
 | `resolved_lists_test.go` | An interrupted week, the next week, unread or undisclosed transactions, the lost phone's signed parts | `TestInterruptedListIsFinishedOrRepeatedUnderAnotherKey`, `TestListIsRefusedIfTheLatestOneCannotBeRead`, `TestListWithAnUndisclosedTransactionPaysNoRowAgain`, `TestSignedPartsOfTheLostPhoneDoNotPayAfterATakeover` |
 | `list_start_test.go`, `stale_check_test.go`, `other_copy_test.go`, `open_list_test.go`, `random_keys_test.go` | A copy pays the list under another key | `TestStaleCopyStopsBeforeItSignsAList`. If it does so after this wallet's proof, `TestLimitRunningCopiesPayOneListUnderTwoKeys`: 0.4.0 refused that, and it is now a limit |
-| `payout_own_money_test.go`, `payout_last_row_test.go`, `known_payout_issues_test.go` | Own money and then a payout | `TestOneKeyCoversOwnMoneyAndAPayout`, `TestCodeOfAPayoutsRowDoesNotRepeatOwnMoney`, `TestPayoutIsRefusedOnlyAfterAListOfOwnMoney` |
+| `payout_own_money_test.go`, `payout_last_row_test.go`, `known_payout_issues_test.go` | Own money and then a payout | `TestOneKeySpansOwnMoneyAndAPayout`, `TestCodeOfAPayoutsRowDoesNotRepeatOwnMoney`, `TestPayoutIsRefusedOnlyAfterAListOfOwnMoney` |
 | `known_payer_issues_test.go` | A new key, a later week, scattered rejections, 0.1.0 | The tests above, and `TestStoreOfTheFirstReleaseRefusesAKeyUnlessItNamesEveryTransaction` |
 | `copy_receipt_test.go` | A copy scans the original's receipt | `TestReceiptOfAnotherCopysCodeStopsTheCopy` |
 | Five tests of `recovery_test.go`, `TestTwoPhonesOfOneWalletEachPayOnce` | A copy goes on paying | `TestOlderCopyNeitherRepeatsNorCancelsWhatALaterOnePaid`, `TestOfTwoRestoredWalletsAtMostOneStaysActive`, `TestReplacedPhoneSaysSoAndStops` |

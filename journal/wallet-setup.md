@@ -77,5 +77,5 @@ A row's name is simply its other cells, which needs no guess about a column's he
 ## Replaced tests
 
 `TestWipeNeedsTheTypedAccountNumber` used a stub for erasing, and is now `TestWipeWithoutAPINNeedsTheTypedAccountNumber` on a real directory.
-`TestViewingNeverQueriesTheNetwork` holds only for an offline wallet, and `TestOpeningHomeChecksOnceAndShowsNewMoney` has the new rule.
+`TestViewingNeverQueriesTheNetwork` holds only for an offline wallet, and `TestOpeningHomePollsOnceAndShowsNewMoney` has the new rule.
 `TestFileOfOneNameIsCorrectedOrRenamed` follows the waiting page where it repeated the confirmation.

@@ -105,8 +105,8 @@ The deadline counts from a payment's scheduled arrival, and no miss exceeds its 
 
 | test | change that was undone | result |
 |---|---|---|
-| Promise checkers under churn | `no_outcome`, `missed_deadline`, `send_rate` and the backlog rules were off. Every phone is now online after the load, and the other rules exempt only a phone's own offline periods. | **Two bugs**, fixed: [bug-brief-outage-delays-an-hour.md](bug-brief-outage-delays-an-hour.md). `phones.toml` and `carried-churn.toml` then passed under both schedules, within their unchanged limits, in one run each |
-| Order of the datagrams in `TestPhoneDoesNotAvoidAnHonestEntry` | The test network had stopped reordering them after a failure. Two cases now do. | **A bug**, fixed: [bug-reordered-header.md](bug-reordered-header.md) |
+| Promise checkers under churn | `no_outcome`, `missed_deadline`, `send_rate` and the backlog rules were off. Every phone is now online after the load, and the other rules exempt only a phone's own offline periods. | **Two bugs**, fixed: [bugs/brief-outage-delays-an-hour.md](bugs/brief-outage-delays-an-hour.md). `phones.toml` and `carried-churn.toml` then passed under both schedules, within their unchanged limits, in one run each |
+| Order of the datagrams in `TestPhoneDoesNotAvoidAnHonestEntry` | The test network had stopped reordering them after a failure. Two cases now do. | **A bug**, fixed: [bugs/reordered-header.md](bugs/reordered-header.md) |
 | The same test, cb0e52e | Seed 4 and the period of 133 s run beside seed 3 and 61 s. | Passes |
 | `TestRandomOperations` | No code that had not executed needed an outcome. Now only one whose key was replaced is exempt, which is a known issue. The exemptions beyond 128 sequence numbers were already gone. | 300 seeds pass |
 | `TestEndToEndUpgradeUnderLoad` | It carried no signed list across the upgrade from 0.3.0. The wallet is now paused once it has signed one. | Passes from all three releases, in one run |
@@ -115,7 +115,7 @@ The deadline counts from a payment's scheduled arrival, and no miss exceeds its 
 | `TestRandomListsWithRandomKeys` | It stayed below 64 transactions. A second test has 250 operations. | 50 seeds pass |
 | Links and disks, 30 slots | Run once with `-all-faults -slots 30`. CI keeps 6 slots, since this took 16 minutes on four threads. | All 56 cases pass |
 
-A later run of `carried-churn.toml` under `poisson` (f28d080) **failed** `no_outcome`: 2 of 3,762 payments were unsigned after the drain. One was [a bug](bug-outage-flags.md), now fixed.
+A later run of `carried-churn.toml` under `poisson` (f28d080) **failed** `no_outcome`: 2 of 3,762 payments were unsigned after the drain. One was [a bug](bugs/outage-flags.md), now fixed.
 The other is **unexplained**. Its phone had no acknowledgement from 60 to 106 s, and sent packets at 147 and 204 s and over 20 more; its payment of 166 s was unsigned at 380 s. The documented delay is none, or under
 141 s of online time if the packet at 147 s did not count. The record has no wallet state, and the scenario was not rerun.
 
@@ -142,7 +142,7 @@ Both are in the README's known issues. No new fix was tried.
 
 | test | where |
 |---|---|
-| The simulator's lost blocks, clock check, runs without a verdict and honest genesis member | [bug-weakened-simulator.md](bug-weakened-simulator.md) |
+| The simulator's lost blocks, clock check, runs without a verdict and honest genesis member | [bugs/weakened-simulator.md](bugs/weakened-simulator.md) |
 | Faulty mixes of `TestRandomRosterChangesAndRestarts` stopped withholding bundles | 55da4aa removed the exemption |
 | The clamped clocks of `TestRandomArrivals` | 3dfbf79 removed both clamps |
 | `no_quorum`, `underfull_block`, three `TestOldPaymentIsNoArrival…`, `TestMissingAmountsOfAList`, `TestUnexplainedEntryDelaysAnUnstartedList…`, `TestFastPhoneClockHidesNoArrival`, the exact count of frames, the workers' lag | replaced-tests.md and second-reading.md |

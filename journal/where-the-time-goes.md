@@ -16,6 +16,10 @@ On one machine, 240 validators wait for each other's cores, so it cannot show wh
 5. What do the loss of 60 validators in `national.toml`, and the faults of `promise-check.toml`, cost when each validator has its own core? A quarter comes first, and the full size only once that passes.
 6. Is a quarter of the million back below 18.5 s with the exits' longer lead, or was its 19.87 s a fault of the code?
 7. Does `national.toml` meet its targets once no batch waits for a cut link? Only 80 exits make it likely that one is late.
+8. Which faults of `promise-check.toml` cost more than one slot on 240 machines? The last such run's latencies were lost, and 48 validators have too few members in each fault.
+9. What makes two slots of `national.toml` 0.5 s slower than the others? A quarter of it has no such slots.
+10. Does question 4 hold once a slow entry's frames leave with an exit's proof?
+11. Does the finished code meet the targets of all four full-size scenarios? A million phones last ran before admission control, cut links and provisional replies.
 
 All machines were AMD EPYC virtual machines with AVX-512 IFMA, joined by tunnels, under the link emulator. Each table is one run whose record passed its
 check. Times are seconds from the slot boundary, and medians over the full blocks. The shares cover the time from the previous step's 90% to this
@@ -247,16 +251,83 @@ The median slot is 0.29 s faster. The p99 comes from the tail: in two slots of f
 Three alternating runs of `payout-deadline.toml` on 32 cores with AVX2 gave a p99 of 15.99, 15.79 and 16.55 s for c7f8473d, against 17.69, 16.61 and 17.23 s for 0.4.0, and 13.9 to 15.6 cores against 15.3 to 17.3.
 The first shard is 0.21 s earlier, and the commit 0.5 to 0.9 s. Part of that is 5.5% fewer transactions for the same payments. The entries dropped 330, 229 and 137 frames as late, against 268, 61 and 149, of 1.3 million.
 
+## The finished system
+
+These runs have the code of e01b21e8 unless they name another commit. Each is one run on machines of its own, and the hosts' other tenants make them differ by more than most changes do.
+
+| run | p99 | limit | ratio | a typical payment, before and after the boundary | the slowest 1% of each part |
+|---|---|---|---|---|---|
+| Design point at 86e0bb39 | 13.76 s | 11.2 s | 1.23 | 5.8 s; 2.7 s | 10.8 s; 3.4 s |
+| Design point | 13.81 s | 11.2 s | 1.23 | 5.8 s; 2.9 s | 10.8 s; 3.7 s |
+| A million phones | 17.85 s | 14.1 s | 1.27 | 7.2 s; 5.5 s | 12.9 s; 7.4 s |
+| A quarter of it, half without AVX-512, at 835f71db | 18.30 s | 14.1 s | 1.30 | 7.1 s; 5.8 s | 13.1 s; 7.9 s |
+
+### The design point
+
+| step | half | 90% | last | layer | computing | sending | disk | waiting | for what |
+|---|---|---|---|---|---|---|---|---|---|
+| first shard | 1.22 | 1.23 | 1.29 | middles | 7% | 12% | 0 | 86% | mix delays |
+| exits have the block | 1.52 | 1.55 | 1.62 | all | 7 to 29% | 94% | 0 | 6 to 8% | |
+| exits reply | 1.67 | 1.74 | 1.93 | exits | 63% | 93% | 1% | 8% | |
+| middles reply | 2.13 | 2.19 | 2.30 | middles | 35% | 39% | 0 | 42% | the exits' uplinks, and the last exit |
+| prevote quorum, from the first shard | 2.22 | 2.22 | 2.39 | all | 22 to 26% | 60 to 77% | 0 | 23 to 30% | two links, through a collector |
+| commit | 2.39 | 2.40 | 3.34 | entries | 14% | 1% | 1% | 86% | two links, through a collector |
+| entries reply | 2.54 | 2.61 | 2.79 | entries | 13% | 15% | 1% | 74% | the middles |
+| whole slot | | | | all | 5% | 10% | 0 | 88% | the next slot |
+
+The last exits were slower machines, with 1.33 times their layer's CPU time and cores that were 99% busy. Two slots lost about 350 replies each, which is one mix's share; four machines of that set had failed before the run.
+The run at 86e0bb39 committed 0.15 s earlier on other machines. It had 0.36% of late frames, half of them in two slots and alike on all entries, which suggests a stalled phone machine.
+
+### A million phones
+
+| step | half | 90% | last | layer | computing | sending | disk | waiting | for what |
+|---|---|---|---|---|---|---|---|---|---|
+| first shard | 1.20 | 1.25 | 1.28 | middles; exits | 10%; 18% | 24%; 64% | 0 | 74%; 34% | mix delays |
+| exits have the block | 2.44 | 2.46 | 2.48 | all | 14 to 53% | 95% | 0 | 6% | |
+| exits reply | 2.80 | 2.93 | 3.25 | exits | 80% | 94% | 1% | 4% | |
+| prevote quorum, from the first shard | 3.54 | 3.55 | 3.72 | all | 21 to 49% | 88 to 94% | 0 | 5 to 10% | |
+| commit | 3.72 | 5.93 | 6.32 | all | 12 to 31% | 78 to 84% | 0 | 10 to 22% | |
+| middles reply to the last cohort | 5.43 | 5.48 | 5.56 | middles and exits | 14 to 25% | 90 to 93% | 0 | 7 to 9% | |
+| entries reply to the last cohort | 5.86 | 5.93 | 6.01 | entries | 21% | 94% | 0 | 6% | |
+| whole slot | | | | entries; others | 27%; 22% | 72%; 61% | 0 | 26%; 36% | |
+
+The last exits had 1.39 times their layer's CPU time. The last to commit are all middles, which get the block after their replies. The p99.9 fell from 21.4 to 19.9 s, and 0.5% of the phones changed their entry, where a tenth had.
+
+### The national programme
+
+| | target | at 7fc33637 | finished |
+|---|---|---|---|
+| p99 of the 13 full slots before the failure | 16 s | 15.3 to 15.8 s | 15.4 to 15.9 s in 11; 16.01 and 16.09 s |
+| p99 around the failure | 29 s | 25.8 s | 26.1 s |
+| p99 of the eight slots afterwards | 18 s | 16.1 to 17.2 s | 16.2 to 17.7 s in seven; 18.3 s |
+| largest validator | 1 GB | 993 MB | 856 MB, with the [earlier reserve](heap-reserve-at-a-restart.md) |
+
+The first of these answers question 9: it had no slow slot, so no estimate lags the load's step. In the second, 1,644 payments missed a hand-off before the failure, against 16. I suspect a starved exit, and did not prove it.
+
+### Every fault
+
+`promise-check.toml` ran three times on 240 one-core machines, each time on other ones. No run had a fork, a duplicate, a wrong outcome or a difference between paying and idle phones.
+
+| commit | `drain_s` | a phone worker's greatest lag | p99 outside the halts | broken rules |
+|---|---|---|---|---|
+| 86e0bb39 | 150 | 1.3 s | [33.9 s](several-layers.md#at-full-size) | None |
+| 3daac33f | 150 | 2.5 s | 36.3 s | `missed_deadline` 25 times, `no_outcome` 20 times, `send_rate` for 3G |
+| 86501292 | 400, as in the file | 1.9 s | 52.3 s | `missed_deadline` 13 times, `send_rate` for all links |
+
+The first run's figure was computed afterwards from its record, and covers 214,560 payments where the others cover 272,000. In the last two, the hosts withheld up to 3.5 times as much CPU time from a phone machine as it used. The first run's share was not read.
+
+- **`no_outcome` was my mistake.** I had shortened the drain to save machine time. The 20 payments were the last transaction of one busy sender, which executed in the run's last block. The third run was to repeat the check with the unchanged file, after a further fix.
+- **`send_rate`:** in the third run, the slots without an onion were concentrated in the two workers of one machine, from which the host had withheld the most: 1,525 s against 438 s of its own user time.
+- **`missed_deadline`:** the printed cases were all offered to phones that had crashed. Their deadline counts from the restart at 227.9 s, and they were reported 1.1 to 2.3 s after it, which matches the workers' lag.
+
+So the evidence points to the machines, but the finished code has no run of this scenario without a broken rule. I did not run it a fourth time.
+
 ## What stands in the way
 
 | case | obstacle | measurement | next idea |
 |---|---|---|---|
-| Design point | Every reply batch waits for the slowest exit. | Two slots of fourteen were 0.8 and 1.1 s late. | Not waiting costs that exit's 1.25% of the payments a slot, which a p99 cannot afford either. It needs a second exit that can answer. |
-| A million phones | The entry's uplink carries the block and then the frames. | It sends 87 to 94% of the time from 1.3 to 6.9 s. | Fewer bytes. Sending most spare shards last would save about 0.14 s (derived), but those also cover late relays. |
-| The same without AVX-512 | Signatures take 0.77 s of a block's 1.3 s. | [Above](#machines-without-avx-512) | None for the signatures |
-| An entry on a starved host | Its frames wait for its own execution of the block, although they need only the header and the certificate. | First frames up to 2.4 s after the others' | Send the frames at the certificate. |
-| A restarted validator's memory | Probably the reserve for a block, on top of a heap that already holds a block's buffers | 990 and 1,041 MB, against 830 MB | Subtract those buffers. |
-| 240 validators on one machine with AVX2 | Signatures | 226 ms of about 520 ms a validator and block, by the profile | See below. |
-
-A signature needs 380 bits of scalar multiplication, which are now 45 additions. One sum of the keys over the whole block, with a random factor for each section, would need 39, and a single aggregate for the block 29
-(both derived). That is 20 to 45 ms, where 15.5 s needs 40 to 140 ms less before the commit. I built neither.
+| Design point | The wait for a packet, which the phones' data budget sets | 10.8 of the 13.8 s | None within that budget |
+| Its tail | Every reply batch waits for the slowest exit. | The last exit replies 0.2 s after the 90%. | A second exit that can answer, which would see the account too |
+| A million phones | The entry's uplink carries the block and then the frames. | It sends 79 to 95% of the time from 1.3 s to its last frame. | Spare shards last would save 0.13 s (derived), but they also replace late relays. |
+| An entry on a starved host | Only its mixer's own CPU time, since [exits forward the proof](forwarded-proofs.md) | 0.9 s gained with a slow disk | None |
+| 240 validators on one machine with AVX2 | [Signatures and execution](validator-cpu.md) | 11.9 to 12.8 cores, rising with the time that the host withholds | One sum of the keys for a block saves 13% of the signatures (derived), and ends after the last lane. |

@@ -15,11 +15,11 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/chain/chaintest"
 	"github.com/bilvana/mixledger/internal/crypto/token"
+	"github.com/bilvana/mixledger/internal/enrolment"
 	"github.com/bilvana/mixledger/internal/lab/inprocess"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/amount"
-	"github.com/bilvana/mixledger/internal/office/enrolment"
-	"github.com/bilvana/mixledger/internal/office/payout"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 )
 
 func must[T any](value T, err error) T {
@@ -106,7 +106,7 @@ func TestWalletLifecycle(t *testing.T) {
 	var payments []client.Payment
 	must(0, json.Unmarshal([]byte(must(wallet.ListPayments())), &payments))
 	if len(payments) != 1 || payments[0].Rows[0].Output != (client.Output{Recipient: client.AccountFromIndex(8), Amount: 5}) {
-		t.Errorf("payments are %+v after a restart", payments)
+		t.Errorf("payments are %+v after a reopening", payments)
 	}
 	if cancelled := must(wallet.Cancel("rent")); !strings.Contains(cancelled, `"cancel_requested":true`) || must(wallet.CountReceipts("rent")) != 0 {
 		t.Errorf("payment is %s after Cancel", cancelled)
@@ -146,7 +146,7 @@ func TestPayoutNameGivesTheOfficesID(t *testing.T) {
 		must(0, order.AddRow(ledger.FormatAccount(1), 5))
 		order.SetPayout("2027-W02")
 		must(0, payer.Start(nil))
-		if actual, expected := decodeJSON[client.Payment](payer.Pay(order)).PayoutID, payout.DeriveID("2027-w02"); !bytes.Equal(actual, expected[:]) {
+		if actual, expected := decodeJSON[client.Payment](payer.Pay(order)).PayoutID, identifier.DerivePayoutID("2027-w02"); !bytes.Equal(actual, expected[:]) {
 			t.Errorf("payout id = %x, expected %x", actual, expected)
 		}
 	})

@@ -6,6 +6,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/amount"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 	"github.com/bilvana/mixledger/internal/office/payout"
 	"github.com/bilvana/mixledger/internal/wallet"
 )
@@ -18,7 +19,7 @@ func NewOrder(idempotencyKey string) *Order { return &Order{wallet.Order{Key: id
 
 // AddRow appends a recipient. It fails for a mistyped account or an amount that is not positive.
 func (o *Order) AddRow(account string, amount int64) error {
-	recipient, err := payout.ParseAccount(account)
+	recipient, err := identifier.ParseAccount(account)
 	if err != nil {
 		return exportError(wallet.WithKind(wallet.KindInvalidAccount, err))
 	}

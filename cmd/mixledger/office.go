@@ -10,12 +10,12 @@ import (
 
 	"github.com/bilvana/mixledger/internal/base/console"
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/enrolment"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/amount"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 	"github.com/bilvana/mixledger/internal/office"
 	"github.com/bilvana/mixledger/internal/office/api"
-	"github.com/bilvana/mixledger/internal/office/enrolment"
-	"github.com/bilvana/mixledger/internal/office/payout"
 )
 
 type officeCommand struct {
@@ -42,7 +42,7 @@ type officeCommand struct {
 type accountArgument uint32
 
 func (a *accountArgument) UnmarshalText(text []byte) error {
-	account, err := payout.ParseAccount(string(text))
+	account, err := identifier.ParseAccount(string(text))
 	*a = accountArgument(account)
 	return err
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger/amount"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 	"github.com/bilvana/mixledger/internal/office"
 	"github.com/bilvana/mixledger/internal/office/payout"
 )
@@ -66,7 +67,7 @@ type payoutApproveCommand struct {
 	Payer    []accountArgument `required:"" placeholder:"ACCOUNT" help:"Account that may release the rows: the office's or a field worker's. Repeatable."`
 	From     *accountArgument  `placeholder:"ACCOUNT" help:"Account that funds the payout; default: the first --payer, or in a correction the same as before."`
 	Proposal string            `required:"" placeholder:"FILE" help:"Proposal file. The first approver creates it and the second completes it."`
-	Repeats  []string          `sep:"none" placeholder:"NAME" help:"A payout whose rows are paid again, such as last week's; it covers those that it repeats. A name, or id:ID. Offline it needs --known-block. Repeatable."`
+	Repeats  []string          `sep:"none" placeholder:"NAME" help:"A payout whose rows are paid again, such as last week's; this also acknowledges the payouts that it repeated. A name, or id:ID. Offline it needs --known-block. Repeatable."`
 	Correct  bool              `help:"Correct the payout of this name, although it has paid some of these rows. They are not paid again."`
 	Replaces string            `placeholder:"FILE" help:"For a correction without --api: the proposal of the payout's current approval."`
 	statementFlags
@@ -110,7 +111,7 @@ func (c *payoutApproveCommand) Run(ctx context.Context) error {
 		}
 		action := office.NewPayoutAction(name, payers, list)
 		if earlier != nil {
-			if !earlier.IsPayoutApproval() || payout.DeriveID(earlier.PayoutName) != payout.DeriveID(name) {
+			if !earlier.IsPayoutApproval() || identifier.DerivePayoutID(earlier.PayoutName) != identifier.DerivePayoutID(name) {
 				return fmt.Errorf("%s is not an approval of the payout %q", c.Replaces, c.Name)
 			}
 			action.SetReplaced(earlier)

@@ -8,15 +8,15 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 	"github.com/bilvana/mixledger/internal/office"
 	"github.com/bilvana/mixledger/internal/office/api/apitest"
-	"github.com/bilvana/mixledger/internal/office/payout"
 )
 
 // The ledger keeps a paid or reversed row that the replaced proposal lacks, and an online first approver signs the ledger's rows.
 func TestOfflineSecondApproverMayRepeatTheFirstOnesReplacesFlag(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network, id := apitest.Start(t, 4), payout.DeriveID("week")
+		network, id := apitest.Start(t, 4), identifier.DerivePayoutID("week")
 		rows := []ledger.Output{{Recipient: 1, Amount: 5}, {Recipient: 2, Amount: 5}}
 		network.Execute(apitest.BuildApproval(id, rows...), "approver-1", "approver-2")
 		network.Execute(ledger.UnsignedTransaction{Kind: ledger.KindPayout, Payout: id, Outputs: rows[:1]}, 0)
@@ -44,7 +44,7 @@ func TestPrintedIDDoesNotStartAPayout(t *testing.T) {
 	command.genesis, _, _ = apitest.NewGenesis(2)
 	command.now = time.Now()
 	for _, prefix := range []string{"id:", "id ", "payout id "} {
-		action := office.Action{Kind: ledger.KindFundPayout, PayoutName: fmt.Sprintf("%s%x", prefix, payout.DeriveID("week"))}
+		action := office.Action{Kind: ledger.KindFundPayout, PayoutName: fmt.Sprintf("%s%x", prefix, identifier.DerivePayoutID("week"))}
 		if _, err := command.createProposal(t.Context(), action); !strings.Contains(fmt.Sprint(err), "form of an ID") {
 			t.Errorf("the name %q gave the error %v, expected a refusal", action.PayoutName, err)
 		}

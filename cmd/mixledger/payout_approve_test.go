@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 	"github.com/bilvana/mixledger/internal/office"
 	"github.com/bilvana/mixledger/internal/office/api/apitest"
-	"github.com/bilvana/mixledger/internal/office/payout"
 	"github.com/bilvana/mixledger/internal/storage/keyfile"
 )
 
@@ -57,7 +57,7 @@ func TestSecondApproverIsRefusedIfTheirCommandDiffers(t *testing.T) {
 // The replaced proposal lacks a row that was paid before it executed, and that the ledger therefore keeps.
 func TestSecondOnlineApproverMayRepeatTheFirstOnesReplacesFlag(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network, id := apitest.Start(t, 4), payout.DeriveID("week")
+		network, id := apitest.Start(t, 4), identifier.DerivePayoutID("week")
 		rows := []ledger.Output{{Recipient: 1, Amount: 5}, {Recipient: 2, Amount: 5}}
 		network.Execute(apitest.BuildApproval(id, rows...), "approver-1", "approver-2")
 		network.Execute(ledger.UnsignedTransaction{Kind: ledger.KindPayout, Payout: id, Outputs: rows[:1]}, 0)
@@ -83,7 +83,7 @@ func TestSecondOnlineApproverMayRepeatTheFirstOnesReplacesFlag(t *testing.T) {
 		}
 		action.Outputs = action.Outputs[1:]
 		action.PayoutName = "unpaid week"
-		network.Execute(apitest.BuildApproval(payout.DeriveID(action.PayoutName), ledger.Output{Recipient: 2, Amount: 9}), "approver-1", "approver-2")
+		network.Execute(apitest.BuildApproval(identifier.DerivePayoutID(action.PayoutName), ledger.Output{Recipient: 2, Amount: 9}), "approver-1", "approver-2")
 		if proposal, err = command.createProposal(t.Context(), action); err != nil || proposal.Replaces == nil {
 			t.Fatalf("the proposal is %+v with the error %v, expected a correction", proposal, err)
 		}

@@ -5,8 +5,8 @@ import (
 	"fmt"
 
 	"github.com/bilvana/mixledger/internal/base/console"
+	"github.com/bilvana/mixledger/internal/enrolment"
 	"github.com/bilvana/mixledger/internal/office"
-	"github.com/bilvana/mixledger/internal/office/enrolment"
 	"github.com/bilvana/mixledger/internal/wallet"
 )
 

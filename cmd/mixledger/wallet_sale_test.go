@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/client"
-	"github.com/bilvana/mixledger/internal/office/enrolment"
+	"github.com/bilvana/mixledger/internal/enrolment"
 	"github.com/bilvana/mixledger/internal/wallet"
 )
 

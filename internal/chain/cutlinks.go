@@ -228,7 +228,7 @@ func (d *Directory) computeCutLinks() CutLinks {
 		return ""
 	}
 	accepted := d.listAcceptedHops()
-	candidates, uncovered := listCutGroups(accepted), slices.Clone(accepted)
+	candidates, ungrouped := listCutGroups(accepted), slices.Clone(accepted)
 	var encoded []byte
 	for range min(maxCutGroups, maxHeaderBitmapBytes/len(d.Roster.Occupied().Append(nil))-2) {
 		var best cutGroup
@@ -236,8 +236,8 @@ func (d *Directory) computeCutLinks() CutLinks {
 		for _, group := range candidates {
 			count := 0
 			for id := range group.reporters.All() {
-				if uncovered[id] != (Bitmap{}) {
-					count += uncovered[id].Intersect(group.hops).Count()
+				if ungrouped[id] != (Bitmap{}) {
+					count += ungrouped[id].Intersect(group.hops).Count()
 				}
 			}
 			if count > bestCount {
@@ -248,7 +248,7 @@ func (d *Directory) computeCutLinks() CutLinks {
 			break
 		}
 		for id := range best.reporters.All() {
-			uncovered[id] = uncovered[id].Subtract(best.hops)
+			ungrouped[id] = ungrouped[id].Subtract(best.hops)
 		}
 		encoded = best.reporters.Union(best.hops).Append(encoded)
 	}

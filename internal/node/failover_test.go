@@ -10,6 +10,7 @@ import (
 	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/lab/inprocess"
+	"github.com/bilvana/mixledger/internal/lab/longtest"
 )
 
 var faultStep = flag.Duration("fault-step", 0, "sweep each fault over the slot in these steps; 0 tries one instant")
@@ -55,6 +56,7 @@ func measureLatencies(n *inprocess.Network, phones []*client.Client, offset time
 
 // The clock is simulated, so the latencies count the protocol's waits and no computation.
 func TestLosingAQuarterOfALayerCostsOneSlot(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const validatorCount, maxLatency = 24, 25 * time.Second
 	offsets := []time.Duration{100 * time.Millisecond} // with packets in flight, and after the last suspicions
 	for offset := *faultStep; offset > 0 && offset < 10*time.Second; offset += *faultStep {

@@ -67,16 +67,24 @@ func openFixtureReplica(t *testing.T, directory string) (opened *replica.Replica
 	requireFixtureStep(t, "load genesis", err)
 	data, err := OpenDataDirectory(directory)
 	requireFixtureStep(t, "open data directory", err)
+	snapshotHeights, err := store.ListSnapshots(data)
+	requireFixtureStep(t, "list snapshots", err)
+	var loadedHeights []uint64
 	var warnings bytes.Buffer
 	opened, err = replica.Open(replica.Config{
 		Genesis: genesis, LoadAllocation: (&Node{directory: directory}).LoadAllocation, FS: data,
 		Signer: bls.DeriveKey(keys.identity.VoteSeed), Scheme: &bls.Scheme{}, OnCommit: func(latest replica.Commit) { commit = latest },
+		OnLoad: func(loaded replica.Commit) { loadedHeights = append(loadedHeights, loaded.State.GetSummary().Height) },
 		Logger: slog.New(slog.NewTextHandler(&warnings, &slog.HandlerOptions{Level: slog.LevelWarn})),
 	}, genesis.Time)
 	requireFixtureStep(t, "open replica", err)
 	t.Cleanup(func() { _ = opened.Close() })
 	if warnings.Len() > 0 {
 		t.Fatal(&warnings)
+	}
+	// A heap reserve after the replay would count a block's buffers twice.
+	if expected := slices.Max(append(snapshotHeights, 0)); !slices.Equal(loadedHeights, []uint64{expected}) {
+		t.Errorf("OnLoad got the heights %v, expected the snapshot's %d", loadedHeights, expected)
 	}
 	return opened, commit
 }

@@ -58,7 +58,7 @@ func (n *Node) createWatcher() *peerwatch.Watcher {
 		OnEvaluate: func(verdict *peerwatch.Verdict) {
 			n.lateness.rotate(time.Now(), n.transport.scheduler.GetStatistics().MixLateness)
 			n.mixer.ReportSuspects(verdict.GetSuspects())
-			n.checkMiddleCoverage(verdict.GetUnawaited())
+			n.measureMiddleReachability(verdict.GetUnawaited())
 		},
 	})
 }
@@ -73,13 +73,13 @@ func (n *Node) isRestartingExit(status *replica.Status) bool {
 		state.Proof.Header.Slot+2 >= n.genesis.GetSlot(n.clock.ToNetwork(time.Now()))
 }
 
-// lowCoverageThreshold evaluations in a row leave time for a certificate or a block to name middles that have really
+// lowReachabilityThreshold evaluations in a row leave time for a certificate or a block to name middles that have really
 // failed.
-const lowCoverageThreshold = 2
+const lowReachabilityThreshold = 2
 
-// checkMiddleCoverage counts the evaluations in which this validator suspects most of the middles that phones route
+// measureMiddleReachability counts the evaluations in which this validator suspects most of the middles that phones route
 // through. Those middles are less than a third of the stake and cannot exclude it, so an entry tells its phones itself.
-func (n *Node) checkMiddleCoverage(suspects chain.Bitmap) {
+func (n *Node) measureMiddleReachability(suspects chain.Bitmap) {
 	directory, statistics := n.chainState.Load().Directory, n.mixer.GetStatistics()
 	isCertificateRecent := statistics.CertifiedSlot+1 >= n.genesis.GetSlot(n.clock.ToNetwork(time.Now()))
 	var routedCount, suspectedCount int
@@ -93,9 +93,9 @@ func (n *Node) checkMiddleCoverage(suspects chain.Bitmap) {
 		}
 	}
 	if 2*suspectedCount > routedCount {
-		n.lowCoverageCount.Add(1)
+		n.lowReachabilityCount.Add(1)
 	} else {
-		n.lowCoverageCount.Store(0)
+		n.lowReachabilityCount.Store(0)
 	}
 	n.signalVerdictChange()
 }
@@ -115,7 +115,7 @@ func (n *Node) distributeVerdicts(ctx context.Context) error {
 		// The headers of an entry that lags cannot tell its phones that it is excluded.
 		isLagging := self < chain.MaxValidators && verdict.Conditions[self] == peerwatch.Lagging
 		isIsolated := n.isIsolated.Load() || n.mixer.GetProbeVerdict().IsLosingProbes
-		n.transport.phones.SetIsolated(isIsolated || isLagging || n.lowCoverageCount.Load() >= lowCoverageThreshold)
+		n.transport.phones.SetIsolated(isIsolated || isLagging || n.lowReachabilityCount.Load() >= lowReachabilityThreshold)
 		n.newVerdict.Store(verdict)
 		n.inbox.wake()
 	}

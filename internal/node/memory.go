@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/bilvana/mixledger/internal/consensus/replica"
 )
 
 // readAvailableMemory returns the bytes that the host can give without swapping, and at most GOMEMLIMIT.
@@ -42,4 +44,11 @@ func estimateBlockMemory(accountCount uint32, uplinkBitsPerSecond int64, maxBloc
 	const bytesPerPayment, encodedPaymentSize, uplinkBitsPerPayment = 1300, 36, 100
 	paymentCount := min(int64(accountCount)/2, uplinkBitsPerSecond/uplinkBitsPerPayment, int64(maxBlockBytes)/encodedPaymentSize, 400_000)
 	return baseHeapBytes + paymentCount*bytesPerPayment
+}
+
+// reserveBlockMemory precedes the replay of stored blocks, whose buffers stay allocated and are part of the estimate.
+func (n *Node) reserveBlockMemory(loaded replica.Commit) {
+	if reserveHeap := n.environment.ReserveHeap; reserveHeap != nil {
+		reserveHeap(estimateBlockMemory(loaded.State.GetSummary().AccountCount, n.getUplinkRate(), loaded.Directory.Roster.Parameters.MaxBlockBytes))
+	}
 }

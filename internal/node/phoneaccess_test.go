@@ -10,6 +10,7 @@ import (
 	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/lab/inprocess"
+	"github.com/bilvana/mixledger/internal/lab/longtest"
 	"github.com/bilvana/mixledger/internal/node"
 	"github.com/bilvana/mixledger/internal/transport/egress"
 	"github.com/bilvana/mixledger/internal/transport/phonelink"
@@ -51,6 +52,7 @@ func TestFailedEntryCostsItsPhonesOneSlot(t *testing.T) {
 	// fault. With these it is 3 in 10^10. The hand-off offset, and so every other latency, is unchanged.
 	parameters := chain.GetDefaultParameters("")
 	parameters.MeanHopDelay = parameters.HandoffOffset / 29
+	offsetStep := longtest.Choose(4*1300*time.Millisecond, 1300*time.Millisecond)
 	faults := map[string]func(*inprocess.Network, int, bool){
 		"silent": (*inprocess.Network).SetIsolated, "partitioned": (*inprocess.Network).SetPartitioned,
 	}
@@ -61,7 +63,7 @@ func TestFailedEntryCostsItsPhonesOneSlot(t *testing.T) {
 				const slot = 10 * time.Second
 				phone := n.OpenPhone(0)
 				home := findEntry(n, phone)
-				for offset := 250 * time.Millisecond; offset < slot+4*time.Second; offset += 1300 * time.Millisecond {
+				for offset := 250 * time.Millisecond; offset < slot+4*time.Second; offset += offsetStep {
 					n.WaitUntil("the phone's return", func() bool { return phone.GetHealth().Entry == home })
 					time.Sleep(2*slot - time.Since(n.Genesis.Time)%slot)
 					start := time.Now()

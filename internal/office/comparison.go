@@ -8,6 +8,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/amount"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 	"github.com/bilvana/mixledger/internal/office/api"
 	"github.com/bilvana/mixledger/internal/office/payout"
 )
@@ -57,7 +58,7 @@ func (o *Office) ComparePrevious(ctx context.Context, action Action) (comparison
 	}
 	ids := action.listRepeatedIDs()
 	if len(ids) == 0 {
-		ids, err = o.Client.FindPreviousPayout(ctx, payout.DeriveID(action.PayoutName))
+		ids, err = o.Client.FindPreviousPayout(ctx, identifier.DerivePayoutID(action.PayoutName))
 	}
 	var previous api.Payout
 	for _, id := range ids[:min(len(ids), maxDescribedPayouts)] {

@@ -11,9 +11,9 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/amount"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 	"github.com/bilvana/mixledger/internal/ledger/system"
 	"github.com/bilvana/mixledger/internal/office/api"
-	"github.com/bilvana/mixledger/internal/office/payout"
 	"github.com/bilvana/mixledger/internal/office/sheet"
 )
 
@@ -167,7 +167,7 @@ func (o *Office) verifyCorrection(ctx context.Context, action Action, result *Re
 		return nil
 	}
 	changes := action.ListRowChanges()
-	record, err := o.Client.GetPayout(ctx, payout.DeriveID(action.PayoutName))
+	record, err := o.Client.GetPayout(ctx, identifier.DerivePayoutID(action.PayoutName))
 	if err != nil || record.Payout == nil {
 		if !slices.ContainsFunc(changes, func(change RowChange) bool {
 			return change.Before != 0 && (change.After == 0 || len(action.Outputs) > ledger.MaxRows)

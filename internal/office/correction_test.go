@@ -12,6 +12,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 	"github.com/bilvana/mixledger/internal/ledger/system"
 	"github.com/bilvana/mixledger/internal/office/api/apitest"
 	"github.com/bilvana/mixledger/internal/office/payout"
@@ -280,7 +281,7 @@ func TestReviewRefusesAnOlderRepeatFromBeforeTheUpgrade(t *testing.T) {
 			}
 			// The second payout has the row that the first leaves unpaid.
 			approveRows(names[0], list.Rows)
-			network.Execute(ledger.UnsignedTransaction{Kind: ledger.KindPayout, Payout: payout.DeriveID(names[0]), Outputs: list.ListOutputs()[1:]}, 0)
+			network.Execute(ledger.UnsignedTransaction{Kind: ledger.KindPayout, Payout: identifier.DerivePayoutID(names[0]), Outputs: list.ListOutputs()[1:]}, 0)
 			requireBalance(t, network, 3, rowAmount)
 			executeInFormat4(t, network, Action{Kind: ledger.KindClosePayout, PayoutName: names[0]})
 			approveRows(names[1], list.Rows[:1])
@@ -411,7 +412,7 @@ func TestRefusalNamesAnUnnamedPayoutByAnIDThatRepeatsAccepts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, _ := startWithOldPayout(t, 5, ledger.KindApprovePayout, NewPayoutAction("pilot", []uint32{0}, buildList(2, 2)))
 		office, next := connectOffice(network, "approver-2"), NewPayoutAction("week", []uint32{0}, buildList(2, 2))
-		id := fmt.Sprintf("id:%x", payout.DeriveID("pilot"))
+		id := fmt.Sprintf("id:%x", identifier.DerivePayoutID("pilot"))
 		_, err := office.ReviewAction(t.Context(), next)
 		requireError(t, err, "--repeats "+id)
 		next.SetRepeats([]string{id})
@@ -462,7 +463,7 @@ func TestNoteOnDeletedRowsHasThePayoutsPaidCount(t *testing.T) {
 		expected string
 	}{
 		{system.Repeat{LatestRowCount: 4}, wholeFile + deleted},
-		{system.Repeat{UncoveredRowCount: 4, NeedsName: true}, wholeFile + deleted},
+		{system.Repeat{UnacknowledgedRowCount: 4, NeedsName: true}, wholeFile + deleted},
 		{system.Repeat{NeedsName: true}, deleted},
 	} {
 		if text := formatPaidRows(record, test.repeat, system.NewCandidate("", []ledger.Output{{Recipient: 2, Amount: 5}}), ""); text != test.expected {
@@ -510,7 +511,7 @@ func TestPayoutOfFormat1WithAnArabicCommaIsFoundByItsName(t *testing.T) {
 		const name = "Week 2\u060c north"
 		network, id := apitest.StartInFormat(t, 5, chain.Format4), ledger.DerivePayoutID("week 2\u060c north")
 		action := NewPayoutAction(name+" (0.1.0)", []uint32{0}, buildList(2, 2))
-		if payout.DeriveID(action.PayoutName) != id {
+		if identifier.DerivePayoutID(action.PayoutName) != id {
 			t.Fatalf("%q does not have the ID %x", action.PayoutName, id)
 		}
 		action.Kind = ledger.KindApprovePayout
@@ -542,7 +543,7 @@ func TestRepeatsHintHasAnIDForANameThatAShellWouldChange(t *testing.T) {
 	for name, isQuoted := range map[string]bool{
 		"2027-w02": true, "الأسبوع 2، الشمال": true, "کمک\u200cهای هفته 2": false, "week $1": false, `the "north"`: false, "-w2": false, "w2!": false,
 	} {
-		id := payout.DeriveID(name)
+		id := identifier.DerivePayoutID(name)
 		expected := fmt.Sprintf(" --repeats id:%x", id)
 		if isQuoted {
 			expected = ` --repeats "` + name + `"`

@@ -12,9 +12,9 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 	"github.com/bilvana/mixledger/internal/ledger/system"
 	"github.com/bilvana/mixledger/internal/office/api/apitest"
-	"github.com/bilvana/mixledger/internal/office/payout"
 )
 
 // omitResults answers each request to path as if its list were empty.
@@ -106,7 +106,7 @@ func TestOneValidatorNeitherInventsNorHidesARepeatedPayout(t *testing.T) {
 			t.Errorf("the review of a repeat is %s, expected the paid rows", text)
 		}
 
-		network.ServeFaulty(replaceResult("/v4/repeats", []system.Repeat{{ID: payout.DeriveID(run.Name), NeedsName: true}}))
+		network.ServeFaulty(replaceResult("/v4/repeats", []system.Repeat{{ID: identifier.DerivePayoutID(run.Name), NeedsName: true}}))
 		action.Outputs = []ledger.Output{{Recipient: 5, Amount: 7}}
 		_, err = connectOffice(network, "approver-1", addresses...).ReviewAction(t.Context(), action)
 		requireNoError(t, err)

@@ -8,8 +8,8 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/amount"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 	"github.com/bilvana/mixledger/internal/office/api"
-	"github.com/bilvana/mixledger/internal/office/payout"
 )
 
 // findBalance returns the balance of account, or nil unless accountKey holds it or the office's key is an auditor's.
@@ -41,7 +41,7 @@ func (o *Office) checkFunds(ctx context.Context, action Action, id chain.Hash, a
 	if balance == nil {
 		return nil
 	}
-	record, payoutError := o.Client.GetPayout(ctx, payout.DeriveID(action.PayoutName))
+	record, payoutError := o.Client.GetPayout(ctx, identifier.DerivePayoutID(action.PayoutName))
 	available := *balance
 	if record.IsApproved() && !o.isRefunded(ctx, action, record) {
 		available += record.Balance

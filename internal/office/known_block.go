@@ -42,6 +42,6 @@ func (p *Proposal) CheckRepeatsKnown() error {
 	if len(p.listRepeats()) == 0 || p.KnownHeight != 0 {
 		return nil
 	}
-	return errors.New("an offline --repeats needs --known-block, or it could cover rows that the approvers have not seen; " +
+	return errors.New("an offline --repeats needs --known-block, or it could acknowledge rows that the approvers have not seen; " +
 		"make a new proposal without --repeats if it only removes rows. Otherwise submit the named payouts first, and then make a new proposal, " + currentHeightRemedy)
 }

@@ -17,9 +17,9 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 	"github.com/bilvana/mixledger/internal/office/api"
 	"github.com/bilvana/mixledger/internal/office/api/apitest"
-	"github.com/bilvana/mixledger/internal/office/payout"
 )
 
 var mutationCount = flag.Int("mutation-count", 10, "number of mutated responses for each proven call")
@@ -113,7 +113,7 @@ func TestMutatedResponsesChangeNoProvenResult(t *testing.T) {
 				return []any{info.Key, info.FrozenBy, info.Balance}, err
 			}},
 			{"payout", "payer", func(client *api.Client) (any, error) {
-				record, err := client.GetPayout(ctx, payout.DeriveID(run.Name))
+				record, err := client.GetPayout(ctx, identifier.DerivePayoutID(run.Name))
 				if !record.IsApproved() {
 					return nil, err
 				}

@@ -7,8 +7,8 @@ import (
 	"testing/synctest"
 
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 	"github.com/bilvana/mixledger/internal/office/api/apitest"
-	"github.com/bilvana/mixledger/internal/office/payout"
 )
 
 func TestReplacingAnUnexecutedProposalNeedsAKnownHeight(t *testing.T) {
@@ -45,7 +45,7 @@ func TestApprovalNamedAfterAnIDDoesNotEraseThatPayoutsName(t *testing.T) {
 		return violation
 	}
 	requireNoError(t, submitSimilarName("2027-w02"))
-	requireNoError(t, submitSimilarName(fmt.Sprintf("id:%x", payout.DeriveID("2027-w02"))))
+	requireNoError(t, submitSimilarName(fmt.Sprintf("id:%x", identifier.DerivePayoutID("2027-w02"))))
 }
 
 func TestOfflineProposalDoesNotPayAFormat1NameWithAnArabicCommaAgain(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/office/payout"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 )
 
 // checkFormat1Name refuses an approval that would give a name with an Arabic comma a payout under each of its two IDs.
@@ -13,9 +13,9 @@ func (o *Office) checkFormat1Name(ctx context.Context, action Action) error {
 	if !action.IsPayoutApproval() || o.Client.Genesis.Format != chain.Format1 {
 		return nil
 	}
-	if payout.IsFormat1Name(action.PayoutName) {
+	if identifier.IsFormat1Name(action.PayoutName) {
 		return o.confirmRefusal(ctx, func() error {
-			record, err := o.Client.GetPayout(ctx, payout.DeriveID(action.PayoutName))
+			record, err := o.Client.GetPayout(ctx, identifier.DerivePayoutID(action.PayoutName))
 			if err != nil || record.IsApproved() {
 				return err
 			}

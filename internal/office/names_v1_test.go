@@ -7,15 +7,15 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 	"github.com/bilvana/mixledger/internal/office/api/apitest"
-	"github.com/bilvana/mixledger/internal/office/payout"
 )
 
 const asciiCommaName, arabicCommaName = "week 2, north", "week 2\u060c north"
 
 // newFormat1Action returns an approval of one row, with the kind and the ID that version 0.1.0 gives name.
 func newFormat1Action(name string) Action {
-	action := NewPayoutAction(payout.ConvertFormat1Name(name), []uint32{0}, buildList(2, 1))
+	action := NewPayoutAction(identifier.ConvertFormat1Name(name), []uint32{0}, buildList(2, 1))
 	action.Kind = ledger.KindApprovePayout
 	return action
 }

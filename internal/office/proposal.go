@@ -15,6 +15,7 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/crypto/bls"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 	"github.com/bilvana/mixledger/internal/ledger/system"
 	"github.com/bilvana/mixledger/internal/office/payout"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
@@ -74,7 +75,7 @@ func (a Action) IsSettlement() bool { return a.Kind == ledger.KindRedeem && len(
 func (a Action) Equal(other Action) bool {
 	return a.Kind == other.Kind && a.Account == other.Account && slices.Equal(a.Payees, other.Payees) &&
 		slices.Equal(a.listRepeatedIDs(), other.listRepeatedIDs()) &&
-		payout.DeriveID(a.PayoutName) == payout.DeriveID(other.PayoutName) && slices.Equal(a.Payers, other.Payers) &&
+		identifier.DerivePayoutID(a.PayoutName) == identifier.DerivePayoutID(other.PayoutName) && slices.Equal(a.Payers, other.Payers) &&
 		slices.Equal(a.Keys, other.Keys) && slices.Equal(a.Outputs, other.Outputs) && slices.Equal(a.RoleChanges, other.RoleChanges)
 }
 
@@ -119,7 +120,7 @@ func (p *Proposal) listUnsigned() []ledger.UnsignedTransaction {
 		ExpirySlot: p.ExpirySlot, RepeatSlot: p.RepeatSlot, KnownHeight: p.KnownHeight, RoleChanges: p.RoleChanges,
 	}
 	if p.PayoutName != "" {
-		base.Payout = payout.DeriveID(p.PayoutName)
+		base.Payout = identifier.DerivePayoutID(p.PayoutName)
 	}
 	for _, key := range p.Keys {
 		base.Keys = append(base.Keys, key)
@@ -267,7 +268,7 @@ func verifyDecoded(genesis *chain.Genesis, proposal *Proposal, decodeError error
 		return nil, errors.New("proposal has no approval")
 	}
 	if proposal.Format == 1 {
-		proposal.PayoutName = payout.ConvertFormat1Name(proposal.PayoutName)
+		proposal.PayoutName = identifier.ConvertFormat1Name(proposal.PayoutName)
 	}
 	approvals, contents := proposal.Approvals, proposal.listUnsigned()
 	if err := errors.Join(checkAllFieldsSigned(contents[0]), proposal.checkPayoutRows()); err != nil {

@@ -10,13 +10,15 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/lab/longtest"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 	"github.com/bilvana/mixledger/internal/ledger/system"
 	"github.com/bilvana/mixledger/internal/office/api/apitest"
 	"github.com/bilvana/mixledger/internal/office/payout"
 )
 
-var runSeedCount = flag.Uint64("run-seeds", 5, "number of random schedules of concurrent payout runs")
+var runSeedCount = flag.Uint64("run-seeds", longtest.Choose[uint64](2, 5), "number of random schedules of concurrent payout runs")
 
 const (
 	randomRowCount, randomRunCount = 8, 3
@@ -114,7 +116,7 @@ func checkRandomRuns(t *testing.T, random *rand.Rand) {
 	group.Go(func() {
 		for ; len(states) < blockCount; time.Sleep(interval / 4) {
 			if view := network.State.GetSystem(); int(view.Summary.Height-firstHeight) == len(states) {
-				states = append(states, view.Payouts[payout.DeriveID(name)])
+				states = append(states, view.Payouts[identifier.DerivePayoutID(name)])
 			}
 		}
 	})

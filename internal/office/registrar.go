@@ -12,9 +12,9 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/crypto/token"
+	"github.com/bilvana/mixledger/internal/enrolment"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/office/api"
-	"github.com/bilvana/mixledger/internal/office/enrolment"
 )
 
 // maxEnrolmentKeys keeps a transaction near half of the smallest max_block_bytes.

@@ -11,9 +11,9 @@ import (
 	"strings"
 
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 	"github.com/bilvana/mixledger/internal/ledger/system"
 	"github.com/bilvana/mixledger/internal/office/api"
-	"github.com/bilvana/mixledger/internal/office/payout"
 )
 
 // maxDescribedPayouts bounds the repeated payouts that a review downloads.
@@ -28,7 +28,7 @@ func parseRepeatedID(name string) ledger.PayoutID {
 	if id, err := hex.DecodeString(digits); hasPrefix && err == nil && len(id) == len(ledger.PayoutID{}) {
 		return ledger.PayoutID(id)
 	}
-	return payout.DeriveID(name)
+	return identifier.DerivePayoutID(name)
 }
 
 // shellSafeName matches a name that every shell passes unchanged between double quotes, and that is not taken for a flag.
@@ -108,7 +108,7 @@ func (o *Office) queryRepeats(ctx context.Context, action Action) ([]string, err
 			return nil, errors.Join(fmt.Errorf("the payout %q of --repeats was not found", name), err)
 		}
 	}
-	id := payout.DeriveID(action.PayoutName)
+	id := identifier.DerivePayoutID(action.PayoutName)
 	record, err := o.Client.GetPayout(ctx, id)
 	if err != nil {
 		return nil, err
@@ -121,35 +121,35 @@ func (o *Office) queryRepeats(ctx context.Context, action Action) ([]string, err
 	added := system.NewCandidate("", slices.DeleteFunc(slices.Clone(action.Outputs), func(output ledger.Output) bool {
 		return record.IsApproved() && record.GetRow(output.Recipient).Amount == output.Amount
 	}))
-	uncovered := slices.DeleteFunc(slices.Clone(repeats), func(repeat system.Repeat) bool { return repeat.IsCovered })
-	if len(uncovered) == 0 {
+	unacknowledged := slices.DeleteFunc(slices.Clone(repeats), func(repeat system.Repeat) bool { return repeat.IsAcknowledged })
+	if len(unacknowledged) == 0 {
 		return o.describeRepeats(ctx, repeats, added)
 	}
-	notes, err := o.describeRepeats(ctx, uncovered, added)
+	notes, err := o.describeRepeats(ctx, unacknowledged, added)
 	if err != nil {
 		return nil, err
 	}
-	return nil, RepeatsError{uncovered, fmt.Sprintf("%q repeats the rows or the name of another payout:\n%s\n"+
+	return nil, RepeatsError{unacknowledged, fmt.Sprintf("%q repeats the rows or the name of another payout:\n%s\n"+
 		"To correct that payout use its name. Otherwise omit those rows, or to pay them again, make a new proposal, %s, with%s",
-		action.PayoutName, strings.Join(notes, "\n"), currentHeightRemedy, formatRepeatFlags(action, uncovered))}
+		action.PayoutName, strings.Join(notes, "\n"), currentHeightRemedy, formatRepeatFlags(action, unacknowledged))}
 }
 
 // RepeatsError refuses an approval that repeats payouts which it does not cover. Its text is for the commands.
 type RepeatsError struct {
-	Uncovered []system.Repeat
-	text      string
+	Unacknowledged []system.Repeat
+	text           string
 }
 
 func (e RepeatsError) Error() string { return e.text }
 
 // formatRepeatFlags returns the flags with which a new proposal of action covers the payouts in uncovered too.
-func formatRepeatFlags(action Action, uncovered []system.Repeat) string {
+func formatRepeatFlags(action Action, unacknowledged []system.Repeat) string {
 	var flags strings.Builder
 	for _, name := range action.listRepeats() {
 		flags.WriteString(formatRepeatFlag(name, parseRepeatedID(name)))
 	}
 	isKnownLater := false
-	for _, repeat := range uncovered {
+	for _, repeat := range unacknowledged {
 		switch {
 		case !repeat.NeedsName:
 		case slices.Contains(action.listRepeatedIDs(), repeat.ID):
@@ -187,7 +187,7 @@ func (o *Office) describeRepeats(ctx context.Context, repeats []system.Repeat, a
 			label = fmt.Sprintf("%q, approved on %s", record.Name, formatSlot(o.Client.Genesis, record.ApprovalSlot))
 		}
 		notes = append(notes, fmt.Sprintf("the payout %s, %s%s",
-			label, formatPaidRows(record.Payout, repeat, added, o.formatLastPayment(record)), formatUncoveredRows(repeat)))
+			label, formatPaidRows(record.Payout, repeat, added, o.formatLastPayment(record)), formatUnacknowledgedRows(repeat)))
 	}
 	if omittedCount := len(repeats) - len(notes); omittedCount > 0 {
 		notes = append(notes, fmt.Sprintf("%d further payouts share at most %d rows each with this one", omittedCount, repeats[len(notes)].LatestRowCount))
@@ -216,16 +216,16 @@ func formatPaidRows(record *system.Payout, repeat system.Repeat, added *system.P
 		return text
 	}
 	text := fmt.Sprintf("has paid %d rows%s, which the ledger no longer lists", record.PaidCount, lastPayment)
-	if repeat.LatestRowCount == 0 && repeat.UncoveredRowCount == 0 { // Only the name is similar.
+	if repeat.LatestRowCount == 0 && repeat.UnacknowledgedRowCount == 0 { // Only the name is similar.
 		return text
 	}
 	return "was approved with this whole file and " + text
 }
 
-// formatUncoveredRows names the accounts for which repeat rejects an approval, if there are any.
-func formatUncoveredRows(repeat system.Repeat) string {
-	if len(repeat.UncoveredRecipients) == 0 {
+// formatUnacknowledgedRows names the accounts for which repeat rejects an approval, if there are any.
+func formatUnacknowledgedRows(repeat system.Repeat) string {
+	if len(repeat.UnacknowledgedRecipients) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("; --repeats does not cover %d rows, starting with the accounts %s", repeat.UncoveredRowCount, formatFirstAccounts(repeat.UncoveredRecipients))
+	return fmt.Sprintf("; --repeats does not acknowledge %d rows, starting with the accounts %s", repeat.UnacknowledgedRowCount, formatFirstAccounts(repeat.UnacknowledgedRecipients))
 }

@@ -25,7 +25,7 @@ func TestFileThatSharesOneRowWithAPayoutNeedsItsName(t *testing.T) {
 		network, run := startPayout(t, buildList(2, 3))
 		office, action := connectOffice(network, "approver-1"), NewPayoutAction("final", []uint32{0}, buildList(4, 3))
 		requireRepeatRefusal(t, office, action, "has paid 0 of these 3 rows, and can pay 1 more")
-		requireRepeatRefusal(t, office, action, "does not cover 1 rows, starting with the accounts "+ledger.FormatAccount(4)+"\n")
+		requireRepeatRefusal(t, office, action, "does not acknowledge 1 rows, starting with the accounts "+ledger.FormatAccount(4)+"\n")
 		_, err := office.RunPayout(t.Context(), run)
 		requireNoError(t, err)
 		const paid = "has paid 1 of these 3 rows"
@@ -80,7 +80,7 @@ func TestRepeatsFlagHidesNoOverlapWithAnEarlierPayout(t *testing.T) {
 		requireNoError(t, submitAction(t, office, action))
 		_, err = office.ReviewAction(t.Context(), NewPayoutAction("next", []uint32{0}, buildList(2, 12)))
 		if err == nil || !strings.HasSuffix(err.Error(), `with --repeats "south"`) {
-			t.Errorf("error is %v, expected only the name of the payout that covers the others", err)
+			t.Errorf("error is %v, expected only the name of the payout that acknowledges the others", err)
 		}
 	})
 }

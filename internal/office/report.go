@@ -9,6 +9,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/amount"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 	"github.com/bilvana/mixledger/internal/office/api"
 	"github.com/bilvana/mixledger/internal/office/payout"
 )
@@ -17,7 +18,7 @@ import (
 func (o *Office) ResolveName(ctx context.Context, name string, proposals ...*Proposal) (_ string, queryError error) {
 	name = payout.ResolveName(name, func(id ledger.PayoutID) bool {
 		isProposed := slices.ContainsFunc(proposals, func(proposal *Proposal) bool {
-			return proposal != nil && payout.DeriveID(proposal.PayoutName) == id
+			return proposal != nil && identifier.DerivePayoutID(proposal.PayoutName) == id
 		})
 		if isProposed || o == nil {
 			return isProposed
@@ -30,7 +31,7 @@ func (o *Office) ResolveName(ctx context.Context, name string, proposals ...*Pro
 }
 
 func (o *Office) getOpenPayout(ctx context.Context, name string) (api.Payout, error) {
-	record, err := o.Client.GetPayout(ctx, payout.DeriveID(name))
+	record, err := o.Client.GetPayout(ctx, identifier.DerivePayoutID(name))
 	if err != nil {
 		return record, err
 	}
@@ -40,7 +41,7 @@ func (o *Office) getOpenPayout(ctx context.Context, name string) (api.Payout, er
 // getCurrentPayout reads the named payout from a current block. With api.ErrNotCurrent, it returns the latest known.
 func (o *Office) getCurrentPayout(ctx context.Context, name string) (api.Payout, error) {
 	waitError := o.Client.WaitForCurrentBlock(ctx)
-	record, err := o.Client.GetPayout(ctx, payout.DeriveID(name))
+	record, err := o.Client.GetPayout(ctx, identifier.DerivePayoutID(name))
 	return record, cmp.Or(err, waitError)
 }
 

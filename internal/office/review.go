@@ -11,9 +11,9 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/amount"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 	"github.com/bilvana/mixledger/internal/ledger/system"
 	"github.com/bilvana/mixledger/internal/office/api"
-	"github.com/bilvana/mixledger/internal/office/payout"
 )
 
 const (
@@ -90,7 +90,7 @@ func (o *Office) checkKnownHeight(ctx context.Context, action Action) error {
 // reviewPayout is getCurrentPayout, but does not wait if the payout has no approval: should a later block hold one,
 // the ledger rejects an approval that was signed without it.
 func (o *Office) reviewPayout(ctx context.Context, name string) (api.Payout, error) {
-	record, err := o.Client.GetPayout(ctx, payout.DeriveID(name))
+	record, err := o.Client.GetPayout(ctx, identifier.DerivePayoutID(name))
 	// A block is saved before its slot ends, so the latest one is under two intervals old.
 	isRecent := time.Since(record.Block.Time) < 2*o.Client.Genesis.Parameters.BlockInterval
 	if err != nil || !record.IsApproved() || o.AcceptsRecentBlock && isRecent {

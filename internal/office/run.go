@@ -9,6 +9,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/amount"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 	"github.com/bilvana/mixledger/internal/ledger/system"
 	"github.com/bilvana/mixledger/internal/office/api"
 	"github.com/bilvana/mixledger/internal/office/payout"
@@ -63,7 +64,7 @@ func (o *Office) RunPayout(ctx context.Context, run PayoutRun) ([]payout.Outcome
 	}
 	var approval Result
 	if proposal := run.Proposal; proposal != nil {
-		if !proposal.IsPayoutApproval() || payout.DeriveID(proposal.PayoutName) != payout.DeriveID(run.Name) {
+		if !proposal.IsPayoutApproval() || identifier.DerivePayoutID(proposal.PayoutName) != identifier.DerivePayoutID(run.Name) {
 			return nil, fmt.Errorf("the proposal is not an approval of the payout %q", run.Name)
 		}
 		// planRun reports single rows whose approval the ledger rejected.
@@ -210,7 +211,7 @@ func (r *payoutRunner) signNextRows() ([]signedRows, error) {
 		}
 		contents := ledger.UnsignedTransaction{
 			Kind: ledger.KindPayout, Account: r.statement.Number, Sequence: r.statement.Sequences.End + uint64(len(pending)),
-			Payout: payout.DeriveID(r.Name),
+			Payout: identifier.DerivePayoutID(r.Name),
 		}
 		for _, index := range rows {
 			contents.Outputs = append(contents.Outputs, r.List.Rows[index].Output)
@@ -274,7 +275,7 @@ func (r *payoutRunner) resolveRejections(ctx context.Context) error {
 	if len(r.rejections) == 0 {
 		return nil
 	}
-	record, err := r.Client.GetPayout(ctx, payout.DeriveID(r.Name))
+	record, err := r.Client.GetPayout(ctx, identifier.DerivePayoutID(r.Name))
 	if err != nil {
 		return err
 	}

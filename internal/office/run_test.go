@@ -13,6 +13,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 	"github.com/bilvana/mixledger/internal/office/api"
 	"github.com/bilvana/mixledger/internal/office/api/apitest"
 	"github.com/bilvana/mixledger/internal/office/payout"
@@ -295,7 +296,7 @@ func TestRunThatTheUpgradeInterruptedIsCompleted(t *testing.T) {
 		executeUnchecked(t, network, run.Proposal)
 		for _, sequence := range []uint64{0, 2} {
 			contents := ledger.UnsignedTransaction{
-				Kind: ledger.KindPayout, Encoding: ledger.EncodingSalted, Sequence: sequence, Payout: payout.DeriveID(run.Name), Outputs: list.ListOutputs()[10*sequence:][:10],
+				Kind: ledger.KindPayout, Encoding: ledger.EncodingSalted, Sequence: sequence, Payout: identifier.DerivePayoutID(run.Name), Outputs: list.ListOutputs()[10*sequence:][:10],
 			}
 			transaction, err := contents.Sign(network.Genesis.ID(), run.PayerKey)
 			requireNoError(t, errors.Join(err, network.Submit(t.Context(), [][]byte{transaction})))

@@ -6,6 +6,7 @@ import (
 	"math"
 	"net/netip"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -14,12 +15,20 @@ import (
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
+// clientNetworks holds a client.Network for each simulated one, so that its phones verify each block once.
+var clientNetworks sync.Map
+
+func getClientNetwork(n *phonenet.Network) *client.Network {
+	network, _ := clientNetworks.LoadOrStore(n.Chain.CachedScheme, must(client.NewNetwork(n.GenesisFile)))
+	return network.(*client.Network)
+}
+
 func buildPhoneConfig(n *phonenet.Network, account uint32) client.Config {
 	credentials := client.NewCredentials()
 	credentials.Account, credentials.Enrolled, credentials.AccountSeed = account, true, phonenet.GetAccountSeed(account)
 	credentials.Token = must(phonenet.GetIssuer().IssueUnblinded(credentials.GetDevicePublicKey()))
 	return client.Config{
-		Network: must(client.NewNetwork(n.GenesisFile)), Credentials: credentials, Store: new(client.MemoryStore),
+		Network: getClientNetwork(n), Credentials: credentials, Store: new(client.MemoryStore),
 		Listen: func(receive func(netip.AddrPort, []byte)) (client.Socket, error) {
 			return n.OpenSocket(phonenet.Lossless, receive), nil
 		},
@@ -42,7 +51,7 @@ func payDirectly(n *phonenet.Network, buyer *Session, key string, output ledger.
 	})
 }
 
-// Validators accept a block that repeats the slot of its parent. The seller's restart loses that header.
+// Validators accept a block that repeats the slot of its parent. The seller's reopening loses that header.
 func TestCarriedPaymentIsNoArrivalOfAnotherSale(t *testing.T) {
 	for name, slotError := range map[string]uint64{"control": 0, "repeated slot": math.MaxUint64} {
 		t.Run(name, func(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
-func TestCarriedCheckGivesANewBalanceAfterAnUnfinishedOne(t *testing.T) {
+func TestCarriedQueryGivesANewBalanceAfterAnUnfinishedOne(t *testing.T) {
 	runShop(t, 0, func(s *testShop) {
 		const paymentCount = 12 // The page beside a statement holds fewer, and the next one the rest.
 		owner, output := openSession(s.t, buildPhoneConfig(s.Network, 2), true), ledger.Output{Recipient: 2, Amount: 1}
@@ -43,7 +43,7 @@ func TestCarriedCheckGivesANewBalanceAfterAnUnfinishedOne(t *testing.T) {
 	})
 }
 
-func TestCarriedCheckWithoutSignalListsIncomingPaymentsAndLeavesNoQuery(t *testing.T) {
+func TestCarriedQueryWithoutSignalListsIncomingPaymentsAndLeavesNoQuery(t *testing.T) {
 	runShop(t, 0, func(s *testShop) {
 		config := buildPhoneConfig(s.Network, 2)
 		var socket *phonenet.Socket

@@ -163,7 +163,7 @@ func TestRetrySkipsReplacedAndRemovedRows(t *testing.T) {
 			p.requireRefusal(staleRetry, GetErrorKind(client.ErrKeyReused))
 			_, err := p.PrepareRetry("list", nil)
 			requireKind(t, err, KindNothingToRetry)
-			p.restartAfter(2 * repeatWindow)
+			p.reopenAfter(2 * repeatWindow)
 		}
 		p.expectPaid(1, 2)
 	})
@@ -203,7 +203,7 @@ func TestListIsPaidOnceWhateverItsWalletForgets(t *testing.T) {
 		mayRefuse bool
 	}{
 		"purchases": {func(p *testPayer, _ map[string][]byte) {
-			p.restartAfter(2 * repeatWindow)
+			p.reopenAfter(2 * repeatWindow)
 			p.payPurchases(3)
 		}, false},
 		"pruning": {func(p *testPayer, _ map[string][]byte) { p.pruneLists() }, true},
@@ -348,7 +348,7 @@ func TestRestoredWalletAsksOnceAboutIDsThatMayBeForgotten(t *testing.T) {
 		p.requireRefusal(buildOrder("rent", 1), KindForgottenKey)
 		p.requireRefusal(buildOrder("school", 2), KindForgottenKey)
 		must(p.executeCommand(Command{Action: ActionConfirmNewKeys}))
-		p.restartAfter(0)
+		p.reopenAfter(0)
 		p.payOrder(buildOrder("school", 2))
 		p.expectPaid(1, 2)
 	})

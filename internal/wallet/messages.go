@@ -89,7 +89,7 @@ func (s Snapshot) describeProofAge(provenAt time.Time) string {
 func (s Snapshot) DescribeBalanceAge() string { return s.describeProofAge(s.Balance.Time) }
 
 // DescribeIncomingAge says up to when the incoming payments are complete. Every payment renews the balance, but only
-// a check renews them.
+// a query renews them.
 func (s Snapshot) DescribeIncomingAge() string { return s.describeProofAge(s.Balance.IncomingTime) }
 
 // DescribeConnection summarises the connection and the path health.

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/client"
+	"github.com/bilvana/mixledger/client/orderbook"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/office/payout"
-	"github.com/bilvana/mixledger/internal/wallet/orderbook"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 )
 
 const (
@@ -228,7 +228,7 @@ func (s *Session) paySaleDirectly(order Order) (client.Payment, error) {
 // GetPayoutName returns the name under which payment was made, or nothing.
 func (s Snapshot) GetPayoutName(payment client.Payment) string {
 	for _, name := range s.PayoutNames {
-		if id := payout.DeriveID(name); bytes.Equal(id[:], payment.PayoutID) {
+		if id := identifier.DerivePayoutID(name); bytes.Equal(id[:], payment.PayoutID) {
 			return name
 		}
 	}

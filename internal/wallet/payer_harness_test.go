@@ -106,7 +106,7 @@ func (p *testPayer) payCancelledList(recipients ...uint32) {
 	p.waitForReply(reply)
 }
 
-func (p *testPayer) restartAfter(duration time.Duration) {
+func (p *testPayer) reopenAfter(duration time.Duration) {
 	requireNoError(p.t, p.Close())
 	time.Sleep(duration)
 	p.Session = openSession(p.t, p.config, false)
@@ -117,7 +117,7 @@ func (p *testPayer) restartAfter(duration time.Duration) {
 func (p *testPayer) restoreBackup(records map[string][]byte) {
 	p.config.Store = new(client.MemoryStore)
 	requireNoError(p.t, p.config.Store.Commit(records))
-	p.restartAfter(0)
+	p.reopenAfter(0)
 }
 
 func (p *testPayer) restoreFromPhrase() {
@@ -134,7 +134,7 @@ func (p *testPayer) replaceKey() {
 
 // pruneLists makes the wallet drop every earlier payment.
 func (p *testPayer) pruneLists() {
-	p.restartAfter(2 * repeatWindow)
+	p.reopenAfter(2 * repeatWindow)
 	p.payOrder(buildListOrder("later-1", unknownAccount+2, unknownAccount+3))
 	p.payOrder(buildListOrder("later-2", unknownAccount+4, unknownAccount+5))
 }

@@ -48,7 +48,7 @@ type Process struct {
 	config  ProcessConfig
 	wallet  *Wallet  // nil before StepPhrase
 	session *Session // nil before StepReady
-	// stopServices ends the control socket and the background checks of session.
+	// stopServices ends the control socket and the background polls of session.
 	stopServices func()
 }
 
@@ -166,7 +166,7 @@ func (p *Process) AcceptOfficeCode(ctx context.Context, text string) (err error)
 	return p.startSession(ctx)
 }
 
-// ChangeMode stores mode and applies it. The connection restarts only if it must open or close.
+// ChangeMode stores mode and applies it. The connection is reopened only if it must open or close.
 func (p *Process) ChangeMode(ctx context.Context, mode Mode) error {
 	if p.session == nil {
 		return errWrongStep
@@ -201,10 +201,10 @@ func (p *Process) startSession(ctx context.Context) (err error) {
 	var services sync.WaitGroup
 	server := NewHTTPServer(NewControlHandler(session, updates))
 	services.Go(func() { _ = server.Serve(listener) }) // A command then reports that the wallet is not running.
-	checkContext, stopChecks := context.WithCancel(context.WithoutCancel(ctx))
-	services.Go(func() { session.runBackgroundChecks(checkContext, p.config.OnNotification) })
+	pollContext, stopPolls := context.WithCancel(context.WithoutCancel(ctx))
+	services.Go(func() { session.runBackgroundPolls(pollContext, p.config.OnNotification) })
 	p.session, p.stopServices = session, func() {
-		stopChecks()
+		stopPolls()
 		StopHTTPServer(server)
 		services.Wait()
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/bilvana/mixledger/internal/lab/phonenet"
 )
 
-// One payment precedes a sale and one follows it, among halts, backdated blocks, restarts and wrong clocks. The sale can
+// One payment precedes a sale and one follows it, among halts, backdated blocks, reopens and wrong clocks. The sale can
 // always accept the new one, and on a correct clock the old one is hidden or has a warning.
 func TestRandomArrivals(t *testing.T) {
 	runSeeds(t, func(run *randomRun) {

@@ -93,7 +93,7 @@ func (m *commandModel) runCommand() {
 	case operation < 19:
 		m.setBalance(pickElement(m.randomRun, []uint64{0, 15, 1000, 1000}))
 	default:
-		m.payer.restartAfter(repeatWindow * 2 / 3)
+		m.payer.reopenAfter(repeatWindow * 2 / 3)
 	}
 }
 

@@ -11,13 +11,14 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/client"
+	"github.com/bilvana/mixledger/internal/lab/longtest"
 	"github.com/bilvana/mixledger/internal/lab/phonenet"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
 var (
 	randomFirstSeed = flag.Uint64("random-first-seed", 0, "first seed of the TestRandom tests")
-	randomSeedCount = flag.Uint64("random-seed-count", 6, "number of seeds of the TestRandom tests")
+	randomSeedCount = flag.Uint64("random-seed-count", longtest.Choose[uint64](3, 6), "number of seeds of the TestRandom tests")
 )
 
 // randomRun is the part that the models share. Their oracles read the ledger, and no record of the wallet.
@@ -127,7 +128,7 @@ func (r *listRound) buildOrder() Order {
 	return Order{Key: r.name, Outputs: slices.Clone(r.rows), IsList: true, IsRetry: true}
 }
 
-// runOrder enters order, may cancel it or restart the wallet, and returns the rows that the ledger has credited. It
+// runOrder enters order, may cancel it or reopen the wallet, and returns the rows that the ledger has credited. It
 // restores a wallet that turns out to be replaced.
 func (m *listModel) runOrder(order Order) (credited []ledger.Output, summary Summary, err error) {
 	balances := make(map[uint32]uint64)
@@ -142,7 +143,7 @@ func (m *listModel) runOrder(order Order) (credited []ledger.Output, summary Sum
 			m.logStep("cancel")
 			_, _ = m.payer.Cancel(order.Key) // A replaced wallet refuses.
 		case 1:
-			m.payer.restartAfter(0)
+			m.payer.reopenAfter(0)
 		}
 		summary = m.payer.waitForReply(reply).SummarizePayment()
 		m.logStep(summary.Rows)
@@ -236,7 +237,7 @@ func (m *listModel) runOperation() {
 		m.payer.restoreFromPhrase()
 	case operation == 20 && m.random.IntN(3) == 0:
 		m.logStep("an hour passes")
-		m.payer.restartAfter(repeatWindow)
+		m.payer.reopenAfter(repeatWindow)
 	case len(m.prepared) > 0:
 		late := pickElement(m.randomRun, m.prepared)
 		_ = m.payRound(m.rounds[slices.IndexFunc(m.rounds, func(round *listRound) bool { return round.name == late.Key })], late)

@@ -139,13 +139,13 @@ func (m *saleModel) runOperation() {
 		m.logStep("prune")
 		pruneSales(m.seller)
 	default:
-		m.logStep("restart")
+		m.logStep("reopen")
 		m.network.Require(m.seller.Client.Close())
 		m.seller = openSession(m.T, m.config, false)
 	}
 }
 
-// No sequence of codes, direct payments, acceptances, discards, pruning and restarts lets one transfer pay twice.
+// No sequence of codes, direct payments, acceptances, discards, pruning and reopens lets one transfer pay twice.
 func TestRandomSales(t *testing.T) {
 	runSeeds(t, func(run *randomRun) {
 		model := &saleModel{randomRun: run, config: buildPhoneConfig(run.network, 1), isSpent: map[transferID]bool{}}

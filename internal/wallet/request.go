@@ -9,11 +9,11 @@ import (
 	"github.com/bilvana/mixledger/internal/base/textcode"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/amount"
-	"github.com/bilvana/mixledger/internal/office/payout"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 )
 
 // A request is mixledger:ACCOUNT?[amount=AMOUNT&][sale=ID&]check=CHECKSUM. The checksum is last, has a fixed size and
-// covers everything before it, so no part of a request is another request.
+// includes everything before it, so no part of a request is another request.
 const requestScheme = "mixledger:"
 
 var (
@@ -84,7 +84,7 @@ func ParseRequest(currency amount.Currency, text string) (Request, error) {
 	case HasRequest(text):
 		return Request{}, errDamagedRequest
 	}
-	recipient, err := payout.ParseAccount(text)
+	recipient, err := identifier.ParseAccount(text)
 	return Request{Recipient: recipient}, WithKind(KindInvalidAccount, err)
 }
 

@@ -71,7 +71,7 @@ func TestRepeatedCommandDoesNotConfirmItsOwnPayment(t *testing.T) {
 	})
 }
 
-// The payment is 2 hours older than its outcome. The command is repeated after a restart, without network time.
+// The payment is 2 hours older than its outcome. The command is repeated after a reopening, without network time.
 func TestRepeatWindowStartsWhenTheWalletLearnsTheOutcome(t *testing.T) {
 	for _, offset := range []time.Duration{0, 2 * time.Hour} {
 		t.Run(fmt.Sprint(offset), func(t *testing.T) {
@@ -145,12 +145,12 @@ func TestRerunOfMoreCommandsThanTheHistoryHoldsPaysNothing(t *testing.T) {
 		for account := range uint32(5) {
 			p.payOrder(buildOrder("first", account))
 		}
-		p.restartAfter(repeatWindow / 2)
+		p.reopenAfter(repeatWindow / 2)
 		p.payPurchases(1)
 		for account := range uint32(5) {
 			p.requireRefusal(buildOrder("second", account), KindRepeatedPayment)
 		}
-		p.restartAfter(repeatWindow)
+		p.reopenAfter(repeatWindow)
 		p.payPurchases(1)
 		if shown, kept := len(p.Client.ListPayments()), len(p.Client.ListRetainedPayments()); shown != 2 || kept != 2 {
 			t.Errorf("after an hour the wallet shows %d payments and keeps %d, expected 2", shown, kept)

@@ -111,8 +111,8 @@ func (s *Session) prepareForCode(requestID string, buyer client.Account, isFurth
 	})
 }
 
-// CodeCheck is what the wallet knows about a payment code.
-type CodeCheck struct {
+// CodeInspection is what the wallet knows about a payment code.
+type CodeInspection struct {
 	// Code has a Status if the wallet carries it, and otherwise holds only its claims.
 	Code client.Carried
 	// Sale is the wallet's sale that the code names, or nil. Its status may be that of another buyer's payment.
@@ -123,29 +123,29 @@ type CodeCheck struct {
 	Incoming *client.IncomingPayment
 }
 
-// CheckCode describes the payment code in text. It stores and sends nothing.
-func (s *Session) CheckCode(text string) (CodeCheck, error) {
+// InspectCode describes the payment code in text. It stores and sends nothing.
+func (s *Session) InspectCode(text string) (CodeInspection, error) {
 	_, code, err := s.inspectPaymentCode(text)
 	if err != nil {
-		return CodeCheck{}, err
+		return CodeInspection{}, err
 	}
-	check := CodeCheck{Code: code, IsForThisAccount: code.Recipient.GetIndex() == s.Account && !code.IsCancel && !code.IsPayout}
+	inspection := CodeInspection{Code: code, IsForThisAccount: code.Recipient.GetIndex() == s.Account && !code.IsCancel && !code.IsPayout}
 	if known, err := s.Client.GetCarried(code.ID); err == nil {
-		check.Code = known
+		inspection.Code = known
 	}
-	if !check.IsForThisAccount {
-		return check, nil
+	if !inspection.IsForThisAccount {
+		return inspection, nil
 	}
 	for _, sale := range s.listRequestSales(code.SaleID) {
-		if check.Sale == nil || sale.GetPayer() == code.Sender {
-			check.Sale = &sale
+		if inspection.Sale == nil || sale.GetPayer() == code.Sender {
+			inspection.Sale = &sale
 		}
 	}
 	incoming := s.Client.ListIncoming()
 	if index := slices.IndexFunc(incoming, code.Matches); index >= 0 {
-		check.Incoming = &incoming[index]
+		inspection.Incoming = &incoming[index]
 	}
-	return check, nil
+	return inspection, nil
 }
 
 // explainWrongSale never advises paying again: the code may be spent.
@@ -178,8 +178,8 @@ type ScanResult struct {
 
 // Scan is Carry, except that it moves no money: a payment code that the wallet does not carry yet is only described.
 func (s *Session) Scan(text string) (ScanResult, error) {
-	if check, err := s.CheckCode(text); err == nil && check.Code.Status == "" && !check.Code.IsCancel {
-		return ScanResult{Kind: CodePayment, Unsent: &check.Code}, nil
+	if inspection, err := s.InspectCode(text); err == nil && inspection.Code.Status == "" && !inspection.Code.IsCancel {
+		return ScanResult{Kind: CodePayment, Unsent: &inspection.Code}, nil
 	}
 	return s.Carry(text)
 }
@@ -224,21 +224,21 @@ func (s *Session) Carry(text string) (ScanResult, error) {
 // collectForNamedSale collects code for the sale that it names. It returns neither a sale nor an error if carrying the
 // code cannot move new money for a sale of this account.
 func (s *Session) collectForNamedSale(code string) (*Sale, error) {
-	check, err := s.CheckCode(code)
-	isKnown := check.Code.Status != ""
+	inspection, err := s.InspectCode(code)
+	isKnown := inspection.Code.Status != ""
 	switch {
-	case err != nil || check.Sale == nil && (isKnown || !check.IsForThisAccount || check.Code.SaleID == ""):
+	case err != nil || inspection.Sale == nil && (isKnown || !inspection.IsForThisAccount || inspection.Code.SaleID == ""):
 		return nil, err
-	case check.Sale == nil:
+	case inspection.Sale == nil:
 		return nil, errUnknownSale
-	case check.Sale.IsClosed:
-		return nil, NewError(KindSaleFinished, "error.closed_sale_code", check.Sale.ID)
+	case inspection.Sale.IsClosed:
+		return nil, NewError(KindSaleFinished, "error.closed_sale_code", inspection.Sale.ID)
 	}
-	sale, err := s.collectCode(check.Sale.ID, code, false)
+	sale, err := s.collectCode(inspection.Sale.ID, code, false)
 	switch {
 	case !sale.IsRescanned:
 		return &sale, err
-	case !isKnown && (sale.Accepted == nil || !check.Code.Matches(*sale.Accepted)):
+	case !isKnown && (sale.Accepted == nil || !inspection.Code.Matches(*sale.Accepted)):
 		err = errSecondPayment
 	}
 	return nil, err

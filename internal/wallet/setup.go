@@ -9,7 +9,7 @@ import (
 	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/base/textcode"
 	"github.com/bilvana/mixledger/internal/crypto/token"
-	"github.com/bilvana/mixledger/internal/office/enrolment"
+	"github.com/bilvana/mixledger/internal/enrolment"
 )
 
 const minPassphraseLength = 8

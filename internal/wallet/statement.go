@@ -46,8 +46,8 @@ func (s Snapshot) DescribeIncoming(incoming client.IncomingPayment) string {
 	return s.translate("incoming."+string(incoming.Kind), s.FormatSender(incoming.Sender))
 }
 
-// SignQueryCode returns the query that starts a balance check through another phone. A page of history that the wallet
-// waits for comes first. ScanResult.NextQuery continues the check.
+// SignQueryCode returns the query that starts a balance query through another phone. A page of history that the wallet
+// waits for comes first. ScanResult.NextQuery continues it.
 func (s *Session) SignQueryCode() (string, error) {
 	s.Client.RequestIncomingByCode()
 	if code, err := s.Client.SignHistoryCode(); code != "" || err != nil {

@@ -11,9 +11,9 @@ import (
 
 	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/crypto/token"
+	"github.com/bilvana/mixledger/internal/enrolment"
 	"github.com/bilvana/mixledger/internal/ledger/amount"
 	"github.com/bilvana/mixledger/internal/office/api/apitest"
-	"github.com/bilvana/mixledger/internal/office/enrolment"
 )
 
 var testCurrency = amount.Currency{Code: "XTS", Decimals: 2}
@@ -41,7 +41,7 @@ func createWallet(t *testing.T) *Wallet {
 	return created
 }
 
-func TestEnrolmentSurvivesARestart(t *testing.T) {
+func TestEnrolmentSurvivesAReopening(t *testing.T) {
 	wallet := createWallet(t)
 	_, err := wallet.Connect(wallet.GetClientConfig())
 	requireError(t, err, "no device token")

@@ -173,6 +173,7 @@ func (a *androidApp) payAccount(account, amount string) {
 }
 
 func TestEndToEndAndroidPackagePays(t *testing.T) {
+	t.Parallel()
 	m := startNetwork(t, 3, 1, getFastParameters())
 	m.runCommand("registrar start-period --period period.key --key @token-authority")
 	m.writeFile("invitation.txt", m.runCommand("registrar invite --period period.key"))
@@ -200,12 +201,12 @@ func TestEndToEndAndroidPackagePays(t *testing.T) {
 			t.Errorf("%s: the trace of %d bytes lacks futex, or has the refused call %q", abi, len(trace), refused)
 		}
 
-		restarted := startApp(t, directory, arguments, "online")
-		if restarted.waitForMatch("", `(27\.50.XTS)`); filepath.Base(restarted.url) == filepath.Base(app.url) {
+		relaunched := startApp(t, directory, arguments, "online")
+		if relaunched.waitForMatch("", `(27\.50.XTS)`); filepath.Base(relaunched.url) == filepath.Base(app.url) {
 			t.Errorf("%s: the page kept the secret of %s", abi, app.url)
 		}
-		restarted.loadPage("wipe", url.Values{"pin": {recipientPIN}})
-		restarted.requireEvent("offline")
+		relaunched.loadPage("wipe", url.Values{"pin": {recipientPIN}})
+		relaunched.requireEvent("offline")
 	}
 	m.startWallet("shop")
 	requireText(t, m.runCommand("wallet balance --wallet shop"), "Balance:   1025.00 XTS")

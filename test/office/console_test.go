@@ -19,8 +19,8 @@ import (
 	"github.com/skip2/go-qrcode"
 
 	"github.com/bilvana/mixledger/internal/crypto/token"
+	"github.com/bilvana/mixledger/internal/enrolment"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/office/enrolment"
 )
 
 const (
@@ -48,6 +48,7 @@ const serveCommand = "office serve --payer-key @payer --registrar-key @registrar
 func getLastWord(line string) string { return line[strings.LastIndex(line, " ")+1:] }
 
 func TestEndToEndOfficeWeekInABrowser(t *testing.T) {
+	t.Parallel()
 	parameters := getFastParameters()
 	parameters.MaxBlockBytes = 64 << 10 // A run then takes several blocks, between which the console is killed.
 	w := &consoleWeek{machine: startNetwork(t, 3, max(shopCount, householdCount-*phoneCount), parameters), desk: startDesk(t)}

@@ -16,6 +16,7 @@ import (
 )
 
 func TestEndToEndLocalNetworkPrintsWhatWorks(t *testing.T) {
+	t.Parallel()
 	command := exec.CommandContext(t.Context(), executable, "localnet", "--validators", "3", "--directory", t.TempDir())
 	command.Cancel, command.Stderr = func() error { return command.Process.Signal(os.Interrupt) }, os.Stderr
 	output, err := command.StdoutPipe()

@@ -264,6 +264,7 @@ func (r *recipient) payCorrectedList(path, account string) {
 }
 
 func TestEndToEndRecipientUsesOnlyThePage(t *testing.T) {
+	t.Parallel()
 	w := &consoleWeek{machine: startNetwork(t, 3, 2000, getFastParameters()), desk: startDesk(t)}
 	w.addStaff()
 	w.signIn("registrar")

@@ -14,9 +14,9 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/crypto/token"
+	"github.com/bilvana/mixledger/internal/enrolment"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/office/api/apitest"
-	"github.com/bilvana/mixledger/internal/office/enrolment"
 )
 
 var timedRowCount = flag.Int("rows", 0, "accounts and payout rows of TestCommandTimes")

@@ -6,6 +6,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
 )
 
 const (
@@ -22,13 +24,15 @@ type Detector struct {
 
 // Run ticks until ctx ends, and returns its error.
 func (d *Detector) Run(ctx context.Context) error {
-	for ctx.Err() == nil {
+	timer := gridtimer.New() // A wake-up by a runtime timer costs several times as much (journal/transport-wakeups.md).
+	defer context.AfterFunc(ctx, timer.Stop)()
+	tick := func(now time.Time) time.Time {
 		d.GetResumeTime()
-		select {
-		case <-ctx.Done():
-		case <-time.After(tickInterval):
-		}
+		return now.Add(tickInterval)
 	}
+	now := time.Now()
+	timer.Schedule(now, tick(now))
+	timer.Run(tick)
 	return ctx.Err()
 }
 

@@ -3,8 +3,11 @@ package chaintest
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 	"time"
+
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/crypto/bls"
@@ -16,26 +19,41 @@ type Validator struct {
 	Member  chain.Member
 	VoteKey *bls.PrivateKey
 	MixSeed mixkey.Seed
+
+	voteScalar fr.Element
 }
+
+// derivedValidators caches NewValidator by name, since the keys take milliseconds to derive.
+var derivedValidators sync.Map
 
 // NewValidator returns the validator with stake 1 whose keys derive from name.
 func NewValidator(name string) Validator {
+	validator, found := derivedValidators.Load(name)
+	if !found {
+		validator = deriveValidator(name)
+		derivedValidators.Store(name, validator)
+	}
+	return validator.(Validator)
+}
+
+func deriveValidator(name string) Validator {
 	seed := chain.ComputeHash("test validator", []byte(name))
 	voteKey, mixSeed := bls.DeriveKey(seed), mixkey.Seed{Secret: chain.Key(seed)}
 	return Validator{chain.Member{
 		Name: name, Address: name + ".test:7400", Stake: 1, VoteKey: voteKey.PublicKey(), Possession: voteKey.ProvePossession(),
 		LinkKey: chain.Key(seed), MixKey: mixSeed.PublicKey(),
-	}, voteKey, mixSeed}
+	}, voteKey, mixSeed, deriveScalar(seed)}
 }
 
 // Network is a chain of empty blocks that every member signs.
 type Network struct {
-	Genesis     *chain.Genesis
-	Scheme      *bls.Scheme
-	Directory   *chain.Directory
-	Proof       chain.BlockProof
-	Transitions []chain.Transition
-	validators  map[string]Validator
+	Genesis      *chain.Genesis
+	Scheme       *bls.Scheme
+	CachedScheme *CachedScheme
+	Directory    *chain.Directory
+	Proof        chain.BlockProof
+	Transitions  []chain.Transition
+	validators   map[string]Validator
 }
 
 // NewNetwork returns a network of count validators, named v0, v1 and so on, that starts now. Validator i is in layer i%3 + 1.
@@ -43,7 +61,7 @@ func NewNetwork(t testing.TB, count int, parameters chain.Parameters) *Network {
 	t.Helper()
 	network := &Network{
 		Genesis: &chain.Genesis{Format: chain.GenesisFormat, Time: time.Now().Round(0).UTC(), Parameters: parameters},
-		Scheme:  new(bls.Scheme), validators: make(map[string]Validator),
+		Scheme:  new(bls.Scheme), CachedScheme: new(CachedScheme), validators: make(map[string]Validator),
 	}
 	for index := range count {
 		member := network.GetValidator(fmt.Sprint("v", index)).Member
@@ -63,20 +81,6 @@ func (n *Network) GetValidator(name string) Validator {
 		n.validators[name] = NewValidator(name)
 	}
 	return n.validators[name]
-}
-
-// Sign returns the aggregate signature of message by signers.
-func (n *Network) Sign(t testing.TB, signers chain.Bitmap, message []byte) chain.Signature {
-	t.Helper()
-	var signatures []chain.Signature
-	for id := range signers.All() {
-		signatures = append(signatures, n.GetValidator(n.Directory.Roster.Members[id].Name).VoteKey.Sign(message))
-	}
-	signature, err := n.Scheme.Aggregate(signatures)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return signature
 }
 
 // Certify returns the proof of header that signers sign.

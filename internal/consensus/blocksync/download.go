@@ -98,11 +98,11 @@ func (d *download) rejectSource(id chain.ValidatorID) {
 	d.sources = slices.DeleteFunc(d.sources, func(source chain.ValidatorID) bool { return source == id })
 	d.requests = slices.DeleteFunc(d.requests, func(request pendingRequest) bool { return request.source == id })
 	if d.isSingleSource {
-		d.restartAttempt()
+		d.resetAttempt()
 	}
 }
 
-func (d *download) restartAttempt() {
+func (d *download) resetAttempt() {
 	d.failureCount++
 	d.attempt = attempt{}
 }
@@ -140,7 +140,7 @@ func (c *Client) requestChunks(d *download, limit int) {
 		if c.isResumable(d) {
 			d.failureCount, d.silent = d.failureCount+1, chain.Bitmap{}
 		} else {
-			d.restartAttempt()
+			d.resetAttempt()
 		}
 		d.exhaustedCount++
 		d.rejected, d.retryAt = chain.Bitmap{}, c.config.GetTime().Add(min(time.Duration(d.failureCount)*retryDelay, maxRetryDelay))
@@ -198,7 +198,7 @@ func (d *download) abandonPrimary() {
 		d.rejected.Set(d.primary)
 	}
 	d.isSingleSource = true
-	d.restartAttempt()
+	d.resetAttempt()
 }
 
 // selectSource returns a new source while d has room for one, and then the source with the fewest pending requests.
@@ -294,7 +294,7 @@ func (c *Client) addChunk(d *download, from chain.ValidatorID, chunk *protocol.C
 		if c.storeChunk(d, chunk) != nil {
 			// This is not fatal, since a false offer may have filled the disk.
 			c.config.CountDrop("snapshot chunk not written")
-			d.restartAttempt()
+			d.resetAttempt()
 			d.retryAt = c.config.GetTime().Add(maxRetryDelay)
 			return
 		}
@@ -347,7 +347,7 @@ func (c *Client) penalizePeer(d *download, id chain.ValidatorID) {
 // rejectProof restarts a download whose proof is false.
 func (c *Client) rejectProof(d *download) {
 	c.penalizePeer(d, d.primary)
-	d.restartAttempt()
+	d.resetAttempt()
 }
 
 // rejectContent restarts a download whose content does not match its valid proof.
@@ -358,5 +358,5 @@ func (c *Client) rejectContent(d *download) {
 		c.config.CountDrop("false sync data")
 		d.isSingleSource = true
 	}
-	d.restartAttempt()
+	d.resetAttempt()
 }

@@ -52,7 +52,7 @@ func (c *Client) advancePersistentAttempt(d *download) {
 	if len(d.sources) > 0 && c.config.IsDue(d.startedAt.Add(timeout)) {
 		d.expiredAttemptCount++
 		d.rejected = chain.Bitmap{}
-		d.restartAttempt()
+		d.resetAttempt()
 	}
 	nextExpiry := c.config.GetTime().Add(chunkTimeout)
 	for index := range d.requests {

@@ -9,6 +9,12 @@ import (
 // maxRepairSources bounds the peers whose copies of one stripe are collected at once.
 const maxRepairSources = 16
 
+// servedShards holds the indexes of the shards of one stripe that one process of a peer has been sent.
+type servedShards struct {
+	processNonce uint64
+	indexes      chain.Bitmap
+}
+
 // ListMissingStripes returns the stripes of the valid parts that have not been restored.
 func (s *Stream) ListMissingStripes(parts []protocol.Part) (missing []protocol.Stripe) {
 	for _, part := range parts {
@@ -58,28 +64,34 @@ func (s *Stream) buildRequest(
 	return request, shape.RequiredCount - request.Held.Count()
 }
 
-// SelectRepairShards returns shards that complete those that request holds, if the stripe has been restored. A peer
-// gets each shard with a proof once, so that repeated requests neither fill its queue nor occupy the uplink.
-func (s *Stream) SelectRepairShards(to chain.ValidatorID, request *protocol.ShardRequest) (shards []*protocol.Shard) {
+// SelectRepairShards returns shards that complete those that request holds, if the stripe has been restored. Each
+// process of a peer, which processNonce identifies, gets each shard with a proof once, so that repeated requests neither
+// fill its queue nor occupy the uplink. A new process has lost what its predecessor was sent.
+func (s *Stream) SelectRepairShards(
+	to chain.ValidatorID, processNonce uint64, request *protocol.ShardRequest,
+) (shards []*protocol.Shard) {
 	source := s.stripes[request.Stripe]
 	if !source.isRestored() {
 		return nil
 	}
 	encoded := source.getShards(request.Stripe.Index)
 	neededCount := source.shape.RequiredCount - request.Held.Count()
-	omitted := request.Held.Union(source.served[to])
-	var served chain.Bitmap
+	served := source.served[to]
+	if served.processNonce != processNonce {
+		served = servedShards{processNonce: processNonce}
+	}
+	omitted := request.Held.Union(served.indexes)
 	for index := 0; index < len(encoded) && len(shards) < neededCount; index++ {
 		if !omitted.Has(chain.ValidatorID(index)) {
-			served.Set(chain.ValidatorID(index))
+			served.indexes.Set(chain.ValidatorID(index))
 			shards = append(shards, s.buildShard(request.Stripe, index, encoded[index]))
 		}
 	}
 	if source.shape.HasProofs {
 		if source.served == nil {
-			source.served = make(map[chain.ValidatorID]chain.Bitmap)
+			source.served = make(map[chain.ValidatorID]servedShards)
 		}
-		source.served[to] = source.served[to].Union(served)
+		source.served[to] = served
 	}
 	return shards
 }

@@ -42,8 +42,8 @@ type stripe struct {
 	repairs map[chain.ValidatorID]*erasure.Decoder
 	// needsWholeCopy means that shards from a peer and from the relays have failed together.
 	needsWholeCopy bool
-	// served holds, by peer, the indexes of the shards with proofs that it has been sent as repairs.
-	served map[chain.ValidatorID]chain.Bitmap
+	// served holds, by peer, the shards with proofs that it has been sent as repairs.
+	served map[chain.ValidatorID]servedShards
 	// isRequested means that a repair of a stripe with proofs has begun.
 	isRequested bool
 }
@@ -127,6 +127,8 @@ type Receipt struct {
 	IsNew, IsRestored bool
 	// MustRelay means that this validator must send the shard to all.
 	MustRelay bool
+	// IsEarly means that the shard may be a substitute's. The caller passes it again once SetFailedRelays has accepted a set.
+	IsEarly bool
 }
 
 // findShape reports whether id is a possible stripe.
@@ -161,6 +163,8 @@ func (s *Stream) HandleShard(from chain.ValidatorID, shard *protocol.Shard) (rec
 	known := s.stripes[id]
 	switch {
 	case known.isRestored():
+		isDealt := from == s.layout.getDealer(id.Lane) || from == s.config.Proposer // Others may still need it relayed.
+		receipt.IsEarly = isDealt && !receipt.MustRelay && s.awaitsFailedRelays() && !s.isRelayOf(from, shape, shard)
 		return receipt, nil
 	case known != nil && known.isRequested:
 		receipt.IsNew, err = s.addShard(known, known.decoder, shard)
@@ -169,6 +173,7 @@ func (s *Stream) HandleShard(from chain.ValidatorID, shard *protocol.Shard) (rec
 		receipt.IsNew, err = s.addShard(known, repair, shard)
 		known.needsWholeCopy = known.needsWholeCopy || repair.IsCorrupt()
 	case !receipt.MustRelay && !s.isRelayOf(from, shape, shard):
+		receipt.IsEarly = s.awaitsFailedRelays()
 		return receipt, ErrInvalidShard
 	default:
 		s.usedBytes[from] += len(shard.Data)

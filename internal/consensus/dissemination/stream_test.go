@@ -104,7 +104,7 @@ func TestRepairSurvivesForgingRelaysAndSources(t *testing.T) {
 	const faultySource, honestSource = 2, 3
 	for range 2 {
 		request, _ := receiver.RequestRepair(part.GetStripe(0), chain.Bitmap{1<<faultySource | 1<<honestSource})
-		for _, shard := range dealer.SelectRepairShards(1, request) {
+		for _, shard := range dealer.SelectRepairShards(1, 0, request) {
 			_, _ = receiver.HandleShard(faultySource, forge(shard))
 			_, _ = receiver.HandleShard(honestSource, shard)
 		}

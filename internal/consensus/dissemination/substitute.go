@@ -46,6 +46,11 @@ func (s *Stream) toleratesAThird() bool {
 	return s.layout.relayCount <= 3*toleratedRelayCount || s.config.Plan.HasFullRedundancy
 }
 
+// awaitsFailedRelays reports whether the proposer can still name failed relays.
+func (s *Stream) awaitsFailedRelays() bool {
+	return !s.toleratesAThird() && s.substitutes.failed == (chain.Bitmap{})
+}
+
 // NeedsSubstitutes reports whether the spare shards may not cover the relays among suspects.
 func (s *Stream) NeedsSubstitutes(suspects chain.Bitmap) bool {
 	return !s.toleratesAThird() && suspects.Intersect(s.config.Plan.Relays).Count() > toleratedRelayCount

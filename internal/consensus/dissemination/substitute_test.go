@@ -1,12 +1,12 @@
 package dissemination
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
-	"github.com/bilvana/mixledger/internal/lab/knownissue"
 )
 
 // restoreThroughSubstitutes fails a third of 240 relays. The receiver learns of that before or after their substitutes' shards.
@@ -25,27 +25,31 @@ func restoreThroughSubstitutes(isNamedFirst bool) error {
 	if isNamedFirst {
 		receiver.SetFailedRelays(failed)
 	}
-	refusedCount := 0
+	var early []dealtShard
 	for _, dealt := range shards {
 		if failed.Has(dealt.relay) {
 			continue
 		}
-		if _, err := receiver.HandleShard(dealt.relay, dealt.shard); err != nil {
-			refusedCount++
+		if receipt, _ := receiver.HandleShard(dealt.relay, dealt.shard); receipt.IsEarly {
+			early = append(early, dealt)
 		}
 	}
-	if receiver.SetFailedRelays(failed); !receiver.HasData(part) {
-		return fmt.Errorf("the lane is not restored, and %d shards were refused", refusedCount)
+	receiver.SetFailedRelays(failed)
+	for _, dealt := range early {
+		if receipt, err := receiver.HandleShard(dealt.relay, dealt.shard); err != nil || receipt.IsEarly {
+			return errors.Join(fmt.Errorf("the second receipt of an early shard is %+v", receipt), err)
+		}
+	}
+	if !receiver.HasData(part) {
+		return fmt.Errorf("the lane is not restored, and %d shards were early", len(early))
 	}
 	return nil
 }
 
 func TestSubstitutesCompleteALane(t *testing.T) {
-	if err := restoreThroughSubstitutes(true); err != nil {
-		t.Fatal(err)
+	for _, isNamedFirst := range []bool{true, false} {
+		if err := restoreThroughSubstitutes(isNamedFirst); err != nil {
+			t.Errorf("isNamedFirst is %v: %v", isNamedFirst, err)
+		}
 	}
-}
-
-func TestKnownIssueShardsThatOvertakeTheNamingOfFailedRelaysAreDropped(t *testing.T) {
-	knownissue.ExpectFailure(t, restoreThroughSubstitutes(false))
 }

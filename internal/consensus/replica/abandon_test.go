@@ -64,11 +64,11 @@ func TestClaimOfLessThanAThirdAbandonsNoChain(t *testing.T) {
 	n.approveRestart(n.nodes...)
 	n.requireResumed()
 	header := listTransitions(n.nodes[0])[0].Proof.Header
-	restart, other := protocol.ResumedChain{RestartHeight: header.Height, RestartBlock: header.Hash()}, protocol.ResumedChain{RestartHeight: header.Height}
+	relaunch, other := protocol.ResumedChain{RestartHeight: header.Height, RestartBlock: header.Hash()}, protocol.ResumedChain{RestartHeight: header.Height}
 	for index, step := range []struct {
 		from            chain.ValidatorID
 		claim, expected protocol.ResumedChain
-	}{{from: 1, claim: other}, {from: 2, claim: other}, {from: 1, claim: restart}, {2, restart, restart}} {
+	}{{from: 1, claim: other}, {from: 2, claim: other}, {from: 1, claim: relaunch}, {2, relaunch, relaunch}} {
 		n.requireNoError(n.nodes[0].HandleMessage(n.now, step.from, protocol.Encode(&protocol.Status{Reply: true, Resumed: step.claim})))
 		if actual := n.nodes[0].guard.resumed; actual != step.expected {
 			t.Fatalf("after claim %d the resumed chain is %+v, expected %+v", index, actual, step.expected)
@@ -127,7 +127,7 @@ func TestLateMemberOfAnAbandonedChainStopsNoValidatorWithoutAnApproval(t *testin
 	late.stop()
 	approver.stop()
 	n.resumeChainOf(holder, n.nodes[:4]...)
-	approver.restartWith(vfs.NewMemory())
+	approver.relaunchWith(vfs.NewMemory())
 	n.runBlocks(3)
 	n.requireRefusal(approver.ApproveRestartAfterFork(n.now, 4), "restart is complete")
 	n.requireNoError(n.findStopByLateMember(late, approver, blockCount))

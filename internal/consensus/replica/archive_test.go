@@ -14,7 +14,7 @@ func TestReadOnlyArchiveDoesNotStopAValidator(t *testing.T) {
 	node.stop()
 	node.fs.FlipBit(segmentName, 8*16_500)
 	node.fs.SetReadOnly(segmentName)
-	node.restartWith(node.fs)
+	node.relaunchWith(node.fs)
 	node.RequestBackfill(1)
 	n.runBlocks(10)
 	if status := node.GetStatus(); node.failure != nil || status.Events["backfill skipped an unwritable segment"] == 0 || node.hasBlocks(1, 1) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
+	"github.com/bilvana/mixledger/internal/lab/longtest"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
@@ -29,7 +30,7 @@ func TestBackfillPassesBlocksThatNoPeerHolds(t *testing.T) {
 		return false
 	}
 	node := n.nodes[0]
-	node.restartWith(vfs.NewMemory())
+	node.relaunchWith(vfs.NewMemory())
 	n.runUntil(
 		60*slotLength,
 		"the blocks that peers hold",
@@ -47,7 +48,7 @@ func TestBackfillFetchesOnlyNeededSegments(t *testing.T) {
 	n := startNetwork(t, 4)
 	n.runBlocks(24)
 	node, isNeeded := n.nodes[0], false
-	node.restartWith(vfs.NewMemory())
+	node.relaunchWith(vfs.NewMemory())
 	node.SetBackfillFilter(func(uint64) bool { return isNeeded })
 	n.runBlocks(4)
 	if status := node.GetStatus(); status.Abstaining || status.Backfilling || node.hasBlocks(1, 1) {
@@ -78,7 +79,7 @@ func TestFalseRosterEpochDoesNotCancelTheBackfill(t *testing.T) {
 			return true
 		}
 		node := n.nodes[0]
-		node.restartWith(vfs.NewMemory())
+		node.relaunchWith(vfs.NewMemory())
 		n.runUntil(60*slotLength, "the backfill of block 1", func() bool { return node.hasBlocks(1, 1) })
 	})
 }
@@ -92,7 +93,7 @@ func TestFalseNextBlockDoesNotSuspendTheBackfill(t *testing.T) {
 		n.runBlocks(blockCount)
 		node := n.nodes[0]
 		n.nodes[1].stop()
-		node.restartWith(vfs.NewMemory())
+		node.relaunchWith(vfs.NewMemory())
 		node.SetBackfillFilter(func(uint64) bool { return false })
 		n.runFor(slotLength)
 		n.serveFalseChunks(faulty)
@@ -129,6 +130,7 @@ func TestFalseNextBlockDoesNotSuspendTheBackfill(t *testing.T) {
 // The faulty member contradicts the size of each old block that an honest one has begun to send, and serves it if it is
 // then asked for the whole block. If it is the first source of a block, it sends a false one of 100 MiB slowly.
 func TestFaultySourceCannotExcludeHonestOnesFromTheBackfill(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	runWithControl(t, func(t *testing.T, isFaulty bool) {
 		const faultyID, blockCount = 3, 24
@@ -157,7 +159,7 @@ func TestFaultySourceCannotExcludeHonestOnesFromTheBackfill(t *testing.T) {
 			isFalse[height] = isFalse[height] || !isKnown && to == faultyID
 			return !isFalse[height] || serveFalseChunks(from, to, message)
 		}
-		node.restartWith(vfs.NewMemory())
+		node.relaunchWith(vfs.NewMemory())
 		n.runUntil(5*time.Minute, "the backfill", func() bool { return node.hasBlocks(1, blockCount) })
 	})
 }

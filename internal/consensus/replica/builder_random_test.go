@@ -80,8 +80,8 @@ func TestRandomLanesCostNoRound(t *testing.T) {
 				}
 			}
 			invalidCount += n.countEvents("invalid lane")
-			n.nodes[0].restartWith(n.nodes[0].fs)
-			n.nodes[1].restartWith(vfs.NewMemory())
+			n.nodes[0].relaunchWith(n.nodes[0].fs)
+			n.nodes[1].relaunchWith(vfs.NewMemory())
 			n.runUntilRecovered(n.nodes[1])
 		})
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/erasure"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
+	"github.com/bilvana/mixledger/internal/lab/longtest"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
@@ -136,6 +137,9 @@ func TestFaultyBuilderCostsNoTransactionAndNoRound(t *testing.T) {
 		}),
 	} {
 		t.Run(name, func(t *testing.T) {
+			if name != "one dies" && name != "equivocates" {
+				longtest.SkipUnlessEnabled(t)
+			}
 			t.Parallel()
 			n := startDividedNetwork(t)
 			inject(n)

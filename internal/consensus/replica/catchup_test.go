@@ -97,9 +97,9 @@ func TestFailedTransitionDoesNotCancelTheOnlySnapshot(t *testing.T) {
 		n.runToHeight(8, 2*time.Minute)
 		n.deliveries = nil
 		for _, node := range n.nodes[:holderID] {
-			node.restartWithFiles("signing")
+			node.relaunchWithFiles("signing")
 		}
-		n.nodes[holderID].restartWithFiles("signing", "snapshot", "transitions")
+		n.nodes[holderID].relaunchWithFiles("signing", "snapshot", "transitions")
 		n.nodes[faultyID].stop()
 		if isFaulty {
 			var faulty chain.Bitmap

@@ -134,9 +134,13 @@ func (s *chainStore) setTip(t *tip) {
 	s.tip = t
 }
 
+func (s *chainStore) getCommit() Commit {
+	return Commit{Proof: s.proof, Directory: s.directory, State: s.state}
+}
+
 func (s *chainStore) publishCommit() {
 	if s.config.OnCommit != nil {
-		s.config.OnCommit(Commit{Proof: s.proof, Directory: s.directory, State: s.state})
+		s.config.OnCommit(s.getCommit())
 	}
 }
 

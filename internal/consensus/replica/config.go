@@ -71,6 +71,8 @@ type Config struct {
 	// Seed selects peers and the nonce of the start-up probe. It must differ
 	// between starts of one validator.
 	Seed uint64
+	// OnLoad is called from Open with the state of the snapshot or of genesis, before the later blocks are replayed. It may be nil.
+	OnLoad func(Commit)
 	// OnCommit is called from Open, after each block and after a snapshot
 	// install. By then Replica.ReadBlock returns the block, but Replica.Blocks
 	// may not. It may call only the concurrency-safe methods, and may be nil.

@@ -9,10 +9,11 @@ import (
 	"testing"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/lab/longtest"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
-var damageSeedCount = flag.Uint64("damage-seeds", 20, "number of seeds of TestRandomDamageOfAllDisksResumesTheChain")
+var damageSeedCount = flag.Uint64("damage-seeds", longtest.Choose[uint64](8, 20), "number of seeds of TestRandomDamageOfAllDisksResumesTheChain")
 
 // corruptBlock flips a bit in the stored block of height. The node must be running.
 func (node *testNode) corruptBlock(height uint64) {
@@ -42,10 +43,10 @@ func TestLostTransitionIsRestoredFromItsBlock(t *testing.T) {
 		n.deliveries = nil
 		n.nodes[0].corruptBlock(1)
 		if isLost {
-			n.nodes[0].restartWithFiles("signing", "blocks", "snapshot")
+			n.nodes[0].relaunchWithFiles("signing", "blocks", "snapshot")
 		}
 		for _, node := range n.nodes[1:] {
-			node.restartWithFiles("signing")
+			node.relaunchWithFiles("signing")
 		}
 		n.runToHeight(10, 60*slotLength)
 	})
@@ -92,7 +93,7 @@ func TestRandomDamageOfAllDisksResumesTheChain(t *testing.T) {
 				if index == logHolder {
 					prefixes = append(prefixes, "transitions")
 				}
-				node.restartWithFiles(prefixes...)
+				node.relaunchWithFiles(prefixes...)
 			}
 			n.runToHeight(lastHeight+1, 60*slotLength)
 			n.runUntil(6*slotLength, "every transition on every validator", func() bool {

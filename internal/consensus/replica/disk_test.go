@@ -14,8 +14,8 @@ import (
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
-// restartWithFiles restarts the node with only the files whose names have one of prefixes.
-func (node *testNode) restartWithFiles(prefixes ...string) {
+// relaunchWithFiles restarts the node with only the files whose names have one of prefixes.
+func (node *testNode) relaunchWithFiles(prefixes ...string) {
 	node.stop()
 	names, err := node.fs.ListFiles()
 	node.network.requireNoError(err)
@@ -71,9 +71,9 @@ func TestOneCertifiedSnapshotResumesTheChain(t *testing.T) {
 			}
 			for _, node := range n.nodes {
 				if node.id == holderID || node.id == faultyID {
-					node.restartWithFiles("signing", "snapshot", "transitions")
+					node.relaunchWithFiles("signing", "snapshot", "transitions")
 				} else {
-					node.restartWithFiles("signing")
+					node.relaunchWithFiles("signing")
 				}
 			}
 			n.submitPayments(4, 1)
@@ -99,7 +99,7 @@ func TestDamagedBlockAfterTheLastSnapshotIsCoveredByANewOne(t *testing.T) {
 		}
 	}
 	for _, node := range n.nodes[1:] {
-		node.restartWithFiles("signing")
+		node.relaunchWithFiles("signing")
 	}
 	n.runToHeight(4, time.Minute)
 	n.requireExecuted()
@@ -122,7 +122,7 @@ func TestVotingStakeExcludesAValidatorThatAbstains(t *testing.T) {
 	requireVotingStake(4)
 
 	wiped := n.nodes[0]
-	wiped.restartWith(vfs.NewMemory())
+	wiped.relaunchWith(vfs.NewMemory())
 	n.runUntil(slotLength, "catch-up", func() bool { return wiped.GetStatus().CaughtUp })
 	if requireVotingStake(3); wiped.GetStatus().Disk != "stale" {
 		t.Fatalf("status is %+v, expected a stale disk", wiped.GetStatus())
@@ -157,7 +157,7 @@ func TestWitnessFromAReplacedIDDetectsARollback(t *testing.T) {
 		n.changeRoster(chain.RosterChange{Remove: []string{createMember(replacedID).Name}, Upsert: []chain.Member{successor}})
 		n.nodes[replacedID].stop()
 		if isReplayed {
-			node.restartWith(node.fs)
+			node.relaunchWith(node.fs)
 		}
 		vote := n.signVote(node.id, chain.Vote{Type: chain.Prevote, Height: 9})
 		reply := &protocol.ProbeReply{Witness: &protocol.Certificate{Vote: vote.Vote, Signature: vote.Signature}}
@@ -185,7 +185,7 @@ func TestIntactBlockAfterACorruptOneResumesTheChain(t *testing.T) {
 		n.runToHeight(3, 3*slotLength)
 		n.nodes[3].stop()
 		n.deliveries = nil
-		n.nodes[2].restartWithFiles("signing")
+		n.nodes[2].relaunchWithFiles("signing")
 		holder.stop()
 		if isCorrupt && !holder.fs.FlipBit(name, 8*uint64(bytes.Index(logOfTwoBlocks, record.Extension))) {
 			t.Fatal("setup: block 2 is not in the log")
@@ -212,7 +212,7 @@ func TestRunningValidatorRepairsItsSmallFiles(t *testing.T) {
 		n.requireNoError(store.VerifyFiles(node.fs, func(string) {}))
 	}
 	n.changeRoster(chain.RosterChange{Parameters: &n.genesis.Parameters})
-	if node.restartWith(node.fs.Clone()); len(listTransitions(node)) != 2 {
+	if node.relaunchWith(node.fs.Clone()); len(listTransitions(node)) != 2 {
 		t.Fatalf("%d transitions are stored after the repair, expected 2", len(listTransitions(node)))
 	}
 }

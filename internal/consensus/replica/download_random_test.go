@@ -9,9 +9,10 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
+	"github.com/bilvana/mixledger/internal/lab/longtest"
 )
 
-var downloadSeedCount = flag.Uint64("download-seeds", 12, "number of seeds of the randomized download test")
+var downloadSeedCount = flag.Uint64("download-seeds", longtest.Choose[uint64](2, 12), "number of seeds of the randomized download test")
 
 // sourceFaults is a set of behaviours of one faulty source.
 type sourceFaults uint

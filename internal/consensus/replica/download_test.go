@@ -9,6 +9,7 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/blocksync"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
+	"github.com/bilvana/mixledger/internal/lab/longtest"
 )
 
 // serveFalseChunks answers each chunk request to a member of faulty just before its timeout, with a chunk of an object
@@ -122,6 +123,7 @@ func TestFaultySourcesCannotContradictEveryAttempt(t *testing.T) {
 // False chunks make the download use one source at a time. The honest holders are then unreachable for a while, and
 // each faulty member sends a huge object slowly.
 func TestSlowSourcesDoNotExcludeHonestOnesAfterAPartition(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for _, duration := range []time.Duration{0, 10 * time.Second, 10 * time.Minute} {
 		t.Run(fmt.Sprint("partition of ", duration), func(t *testing.T) {
@@ -157,6 +159,7 @@ func TestSlowSourcesDoNotExcludeHonestOnesAfterAPartition(t *testing.T) {
 // One faulty member with just under a third of the stake requests chunks, sends false ones and does not vote. The
 // quorum needs validator 0, whose share of each source's uplink is then too small for any chunk timeout.
 func TestDownloadFinishesAtASmallShareOfTheUplink(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const faultyID = 3
 	for name, isFlooding := range map[string]bool{"control": false, "flood": true} {

@@ -66,7 +66,7 @@ func TestLimitApproverWhoFalselyClaimsACurrentDiskRevertsBlocks(t *testing.T) {
 	n.nodes[3].stop()
 	n.requireRefusal(n.findRevertedBlock(func() {
 		restore()
-		n.nodes[1].restartWith(vfs.NewMemory())
+		n.nodes[1].relaunchWith(vfs.NewMemory())
 		n.nodes[2].start()
 		n.runFor(slotLength)
 		for _, node := range n.listRunning() {

@@ -111,7 +111,7 @@ func TestStateIsPreservedUnlessAPeerConfirmsTheLastBlock(t *testing.T) {
 		if !hasProofs {
 			disk := vfs.NewMemory()
 			n.requireNoError(vfs.WriteFileAtomic(disk, name, preserved))
-			if node.restartWith(disk); node.getHeight() != 3 {
+			if node.relaunchWith(disk); node.getHeight() != 3 {
 				t.Fatalf("the preserved state opens at height %d, expected 3", node.getHeight())
 			}
 		}
@@ -229,7 +229,7 @@ func TestOperatorsResumeTheChainOfOneValidatorAfterAFork(t *testing.T) {
 	n.deliveries, n.hashes, node.isFailureExpected = nil, map[uint64]chain.Hash{}, false
 	clear(n.votes)
 	for _, other := range n.nodes[:3] {
-		other.restartWith(vfs.NewMemory())
+		other.relaunchWith(vfs.NewMemory())
 	}
 	node.start()
 	expected := node.store.proof.Header.Hash()
@@ -252,7 +252,7 @@ func (n *testNetwork) approveChainOf(node *testNode, others ...*testNode) {
 	n.deliveries, n.hashes, node.isFailureExpected = nil, map[uint64]chain.Hash{}, false
 	clear(n.votes)
 	for _, other := range others {
-		other.restartWith(vfs.NewMemory())
+		other.relaunchWith(vfs.NewMemory())
 	}
 	node.start()
 	n.runToHeight(3, time.Minute)

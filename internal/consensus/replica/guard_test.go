@@ -69,10 +69,10 @@ func TestUncheckedBackupDoesNotReleaseAWipedValidator(t *testing.T) {
 			// The harness then reports a fork, and not the conflicting vote that precedes it.
 			maps.DeleteFunc(n.votes, func(slot voteSlot, _ chain.Hash) bool { return isFaulty(slot.signer) || slot.signer == wipedID })
 			for id, disk := range faultyDisks {
-				n.nodes[id].restartWith(disk)
+				n.nodes[id].relaunchWith(disk)
 			}
-			n.nodes[restoredID].restartWith(backup)
-			n.nodes[wipedID].restartWith(vfs.NewMemory())
+			n.nodes[restoredID].relaunchWith(backup)
+			n.nodes[wipedID].relaunchWith(vfs.NewMemory())
 			n.nodes[wipedID].highestVoteHeight = 0
 			n.submitPayments(16, 1)
 			defer func() {
@@ -124,11 +124,11 @@ func TestTransitionWithALaterProofIsRefused(t *testing.T) {
 				return true
 			}
 			node := n.nodes[0]
-			node.restartWith(vfs.NewMemory())
+			node.relaunchWith(vfs.NewMemory())
 			n.runUntil(3*slotLength, "transition", func() bool { return node.store.rosters.GetEpoch() == 1 })
 			n.filter = nil
 			n.runFor(5 * time.Minute)
-			node.restartWith(node.fs)
+			node.relaunchWith(node.fs)
 			n.runFor(20 * time.Minute)
 			stored, err := node.ReadTransition(0)
 			n.requireNoError(err)
@@ -203,7 +203,7 @@ func TestWitnessOfALaterRosterDetectsARollback(t *testing.T) {
 			}
 			maps.DeleteFunc(n.votes, func(slot voteSlot, _ chain.Hash) bool { return backups[slot.signer] != nil })
 			for _, id := range []chain.ValidatorID{3, 4, restoredID} {
-				n.nodes[id].restartWith(backups[id])
+				n.nodes[id].relaunchWith(backups[id])
 			}
 			defer func() {
 				t.Logf("probe reply held a vote of height %d; isStale %v", witnessedHeight, n.nodes[restoredID].guard.signer.IsStale())

@@ -38,7 +38,7 @@ func TestRandomLocksAndPowerLossesDoNotHaltTheChain(t *testing.T) {
 				case draw < 2:
 					n.deliveries = nil
 					for _, node := range n.nodes {
-						node.restartWithoutPrevotedBlocks()
+						node.relaunchWithoutPrevotedBlocks()
 					}
 				case draw < 12:
 					b.revealCertificates(n.nodes[random.IntN(2)*random.IntN(3)])
@@ -46,7 +46,7 @@ func TestRandomLocksAndPowerLossesDoNotHaltTheChain(t *testing.T) {
 				n.runFor(time.Duration(random.Int64N(int64(400 * time.Millisecond))))
 			}
 			for _, node := range n.nodes {
-				node.restartWithoutPrevotedBlocks()
+				node.relaunchWithoutPrevotedBlocks()
 				b.revealCertificates(node)
 			}
 			n.nodes[3].stop()

@@ -71,7 +71,7 @@ func TestLockThatAProposerSavesSurvivesAPowerLoss(t *testing.T) {
 		})
 		n.filter, n.deliveries = nil, nil
 		for _, node := range n.nodes {
-			node.restartWithoutPrevotedBlocks()
+			node.relaunchWithoutPrevotedBlocks()
 		}
 		faulty.stop()
 		n.answerProbesAs(faulty.id)
@@ -89,8 +89,8 @@ func startWithSmallMember(t *testing.T) *testNetwork {
 	})
 }
 
-// restartWithoutPrevotedBlocks cuts the node's power, and destroys the blocks that it has only prevoted in late rounds.
-func (node *testNode) restartWithoutPrevotedBlocks() {
+// relaunchWithoutPrevotedBlocks cuts the node's power, and destroys the blocks that it has only prevoted in late rounds.
+func (node *testNode) relaunchWithoutPrevotedBlocks() {
 	names, err := node.fs.ListFiles()
 	node.network.requireNoError(err)
 	for _, name := range names {
@@ -99,7 +99,7 @@ func (node *testNode) restartWithoutPrevotedBlocks() {
 		}
 	}
 	node.network.requireNoError(node.fs.SyncDirectory())
-	node.restartWith(node.fs)
+	node.relaunchWith(node.fs)
 }
 
 // loseBlocksAboveLock has only validator 0 lock the block of lockedRound, and the others prevote a new block in each
@@ -128,7 +128,7 @@ func (n *testNetwork) loseBlocksAboveLock(lockedRound, lastLostRound uint32) map
 	n.runUntil(10*slotLength, "the prevotes of the last lost round", func() bool { return lostPrevoteCount == 3 })
 	n.deliveries = nil
 	for _, node := range n.nodes {
-		node.restartWithoutPrevotedBlocks()
+		node.relaunchWithoutPrevotedBlocks()
 	}
 	n.nodes[3].stop()
 	n.answerProbesAs(3)
@@ -289,9 +289,9 @@ func TestLockedBlockIsOnTheDisksOfItsPrevoters(t *testing.T) {
 			return record.Height == 3 && record.State.LockedRound != tendermint.NoRound
 		})
 		n.filter, n.deliveries = nil, nil
-		n.nodes[0].restartWithFiles("signing", "blocks")
-		n.nodes[1].restartWith(disks[1])
-		n.nodes[2].restartWith(disks[2])
+		n.nodes[0].relaunchWithFiles("signing", "blocks")
+		n.nodes[1].relaunchWith(disks[1])
+		n.nodes[2].relaunchWith(disks[2])
 		n.runToHeight(3, 3*slotLength)
 	}
 }

@@ -28,7 +28,7 @@ func TestRestartCertifiesABlockAgainBelowAWitness(t *testing.T) {
 	}
 	n.runUntil(6*slotLength, "a vote at height 4", func() bool { return wiped.highestVoteHeight == 4 })
 	n.runFor(slotLength)
-	wiped.restartWith(vfs.NewMemory())
+	wiped.relaunchWith(vfs.NewMemory())
 	n.filter, n.deliveries = nil, nil
 	n.runFor(time.Minute)
 	if height := n.nodes[1].getHeight(); height != 2 {
@@ -82,12 +82,12 @@ func TestRandomRestartsBelowAWitnessKeepTheLostBlock(t *testing.T) {
 			n.runUntil(time.Hour, "a vote at height 3", func() bool { return committer.highestVoteHeight == 3 })
 			n.runFor(slotLength)
 			n.deliveries = nil
-			committer.restartWith(disk)
+			committer.relaunchWith(disk)
 			n.runFor(time.Second)
 			lostNodes := []*testNode{committer}
 			for _, index := range random.Perm(count - 1)[:random.IntN(count-(count+2)/3)] {
 				lostNodes = append(lostNodes, n.nodes[index+1])
-				n.nodes[index+1].restartWith(vfs.NewMemory())
+				n.nodes[index+1].relaunchWith(vfs.NewMemory())
 			}
 			for step := 0; !committer.guard.maySign(); step++ {
 				if step == 60 {
@@ -103,7 +103,7 @@ func TestRandomRestartsBelowAWitnessKeepTheLostBlock(t *testing.T) {
 						return from != isolatedID && to != isolatedID && random.IntN(10) > 0
 					}
 					node := n.nodes[random.IntN(count)]
-					node.restartWith(node.fs)
+					node.relaunchWith(node.fs)
 				}
 				// A stale approver may contradict its lost votes.
 				maps.DeleteFunc(n.votes, func(slot voteSlot, _ chain.Hash) bool {
@@ -139,10 +139,10 @@ func TestProbeReplyAboveAPeersRestoredHeightDoesNotHaltTheChain(t *testing.T) {
 		})
 		backup := committer.fs.Clone()
 		n.runUntil(time.Second, "block 3", func() bool { return committer.getHeight() == 3 })
-		prober.restartWith(prober.fs)
+		prober.relaunchWith(prober.fs)
 		n.runFor(time.Second)
 		if isRestored {
-			committer.restartWith(backup)
+			committer.relaunchWith(backup)
 		}
 		n.filter, n.deliveries = nil, nil
 		n.answerProbesAs(3)
@@ -162,12 +162,12 @@ func TestCandidateWithoutASigningStateResumesTheChain(t *testing.T) {
 		certified := n.certifyWithoutCommit(quorum)
 		for id := range quorum.All() {
 			if id != holder.id {
-				n.nodes[id].restartWithFiles("signing", "blocks")
+				n.nodes[id].relaunchWithFiles("signing", "blocks")
 			}
 		}
 		absent.start()
 		if isSigningStateLost {
-			holder.restartWithFiles(candidatePrefix, "blocks")
+			holder.relaunchWithFiles(candidatePrefix, "blocks")
 		} else {
 			holder.start()
 		}
@@ -222,7 +222,7 @@ func TestCorruptOfferedSnapshotIsReplaced(t *testing.T) {
 			}
 			n.deliveries = nil
 			for _, node := range n.nodes[1:] {
-				node.restartWithFiles("signing")
+				node.relaunchWithFiles("signing")
 			}
 			n.runToHeight(18, 30*slotLength)
 		})
@@ -236,7 +236,7 @@ func TestDelayedStatusDoesNotKeepAnApproverStale(t *testing.T) {
 		n := startWithoutCollectors(t, 4)
 		n.runBlocks(2)
 		intact, lagging := n.nodes[0], n.nodes[3]
-		intact.restartWith(intact.fs)
+		intact.relaunchWith(intact.fs)
 		n.haltByWiping(n.nodes[2:]...)
 		status := intact.current.gossip.buildStatus(intact.current.round)
 		n.filter = func(_, to chain.ValidatorID, message protocol.Message) bool {

@@ -237,7 +237,7 @@ func (node *testNode) pause(duration time.Duration) {
 	node.busyUntil = node.resumedAt
 }
 
-func (node *testNode) restartWith(fs *vfs.Memory) {
+func (node *testNode) relaunchWith(fs *vfs.Memory) {
 	node.stop()
 	node.fs = fs
 	node.start()

@@ -88,6 +88,9 @@ func (r *Replica) openFiles() (err error) {
 
 // replayBlocks shows the signer every block, since each certificate is a witness.
 func (r *Replica) replayBlocks() error {
+	if r.config.OnLoad != nil {
+		r.config.OnLoad(r.store.getCommit())
+	}
 	for {
 		r.distributeTip()
 		if found, err := r.store.replayNextBlock(); !found || err != nil {

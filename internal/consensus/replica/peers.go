@@ -32,6 +32,8 @@ type peer struct {
 	isVoting bool
 	// resumed is from its latest Status.
 	resumed protocol.ResumedChain
+	// processNonce is the nonce of its latest Probe, which identifies its process.
+	processNonce uint64
 }
 
 // peerTable holds the members, and which of them are reachable and well-behaved.
@@ -81,6 +83,14 @@ func (t *peerTable) isIgnored(id chain.ValidatorID) bool {
 
 func (t *peerTable) getPreviousKey(id chain.ValidatorID) chain.VoteKey {
 	return t.byID.Get(id).previousKey
+}
+
+func (t *peerTable) setProcessNonce(id chain.ValidatorID, nonce uint64) {
+	t.byID.Get(id).processNonce = nonce
+}
+
+func (t *peerTable) getProcessNonce(id chain.ValidatorID) uint64 {
+	return t.byID.Get(id).processNonce
 }
 
 // admitProbe and admitStatus report whether id may get a reply now, and then postpone the next one.

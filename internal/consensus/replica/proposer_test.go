@@ -9,6 +9,7 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/consensus/tendermint"
+	"github.com/bilvana/mixledger/internal/lab/longtest"
 )
 
 // startLoadedNetwork returns a network on modelled links whose next block takes about half a second to upload.
@@ -40,6 +41,7 @@ func (n *testNetwork) requireExecutedBy(deadline time.Time, omitted *testNode) {
 }
 
 func TestProposerFailureAtAnyInstantCostsLessThanASlot(t *testing.T) {
+	offsetStep := longtest.Choose(600*time.Millisecond, 150*time.Millisecond)
 	faults := map[string]func(*testNetwork, *testNode){
 		"killed": func(_ *testNetwork, proposer *testNode) { proposer.stop() },
 		"paused": func(n *testNetwork, proposer *testNode) { proposer.busyUntil = n.now.Add(3 * time.Second) },
@@ -51,7 +53,7 @@ func TestProposerFailureAtAnyInstantCostsLessThanASlot(t *testing.T) {
 		},
 	}
 	for name, inject := range faults {
-		for offset := -500 * time.Millisecond; offset < 2500*time.Millisecond; offset += 150 * time.Millisecond {
+		for offset := -500 * time.Millisecond; offset < 2500*time.Millisecond; offset += offsetStep {
 			t.Run(fmt.Sprint(name, offset), func(t *testing.T) {
 				t.Parallel()
 				n := startLoadedNetwork(t, getHomeLink)

@@ -38,7 +38,7 @@ func TestPowerLossOnAllValidatorsAtEveryStage(t *testing.T) {
 		wasCommitted := n.getHeight() == 1
 		n.deliveries = nil
 		for _, node := range n.nodes {
-			node.restartWith(node.fs)
+			node.relaunchWith(node.fs)
 		}
 		if n.runToHeight(1, 15*time.Second); wasCommitted {
 			n.requireExecuted()
@@ -62,7 +62,7 @@ func TestCertifiedBlockSurvivesPowerLossBeforeAnyCommit(t *testing.T) {
 	n.runUntil(slotLength, "quorum of precommits", func() bool { return signers.Count() == 3 })
 	n.filter, n.deliveries = nil, nil
 	for _, node := range n.nodes {
-		node.restartWith(node.fs)
+		node.relaunchWith(node.fs)
 	}
 	if n.runToHeight(1, 15*time.Second); n.hashes[1] != precommitted {
 		t.Fatal("another block replaced the one that a quorum precommitted")
@@ -92,9 +92,9 @@ func TestCertifiedBlockSurvivesLossOfTheLockedValidatorsCopy(t *testing.T) {
 	lockedHash := locked.current.machine.GetState().LockedValue
 	n.filter, n.deliveries = nil, nil
 	for _, node := range n.nodes {
-		node.restartWith(node.fs)
+		node.relaunchWith(node.fs)
 	}
-	locked.restartWithFiles(signer.FileName)
+	locked.relaunchWithFiles(signer.FileName)
 	nilVoter.stop()
 	n.answerProbesAs(nilVoter.id)
 	if n.runToHeight(1, 12*slotLength); n.hashes[1] != lockedHash {
@@ -112,7 +112,7 @@ func TestCertificateSurvivesDamageToItsOnlyRecord(t *testing.T) {
 	n.runUntil(slotLength, "commit", func() bool { return node.getHeight() == 1 })
 	n.filter = func(chain.ValidatorID, chain.ValidatorID, protocol.Message) bool { return false }
 	n.runUntil(2*slotLength, "vote at height 2", func() bool { return node.highestVoteHeight == 2 })
-	node.restartWithFiles(signer.FileName)
+	node.relaunchWithFiles(signer.FileName)
 	n.nodes[3].stop()
 	n.filter = nil
 	n.runToHeight(2, 3*slotLength)
@@ -151,7 +151,7 @@ func TestStaleDiskAbstainsWhereItMayHaveSigned(t *testing.T) {
 		node.highestVoteHeight = 0
 		// The second restart checks that the abstention itself is durable.
 		for range 2 {
-			node.restartWith(disk)
+			node.relaunchWith(disk)
 			n.runUntil(slotLength, "catch-up", func() bool { return node.GetStatus().CaughtUp })
 			if node.highestVoteHeight != 0 {
 				t.Fatalf("wiped %v: voted at height %d", isWiped, node.highestVoteHeight)
@@ -175,7 +175,7 @@ func TestStaleDiskStaysSilentDuringAHalt(t *testing.T) {
 		}
 		n.runBlocks(3)
 		n.nodes[1].stop()
-		node.restartWith(disk)
+		node.relaunchWith(disk)
 		if n.runFor(time.Minute); n.getHeight() != 3 || !node.GetStatus().Abstaining || !node.GetStatus().CaughtUp {
 			t.Fatalf("wiped %v: height is %d and status %+v", isWiped, n.getHeight(), node.GetStatus())
 		}
@@ -196,7 +196,7 @@ func TestRollbackWithinAHeightAbstainsThroughThatHeight(t *testing.T) {
 	disk := node.fs.Clone()
 	n.runFor(time.Second)
 	locked := node.guard.signer.GetRecord().State.LockedValue
-	node.restartWith(disk)
+	node.relaunchWith(disk)
 	if node.guard.signer.GetRecord().State.LockedValue == locked {
 		t.Fatal("the copy of the disk already holds the lock")
 	}
@@ -224,7 +224,7 @@ func TestForgedClaimsDoNotStopARestartedValidator(t *testing.T) {
 		}
 		return true
 	}
-	node.restartWith(node.fs)
+	node.relaunchWith(node.fs)
 	if n.runBlocks(1); node.highestVoteHeight != 3 {
 		t.Fatalf("status is %+v, expected a vote at height 3", node.GetStatus())
 	}
@@ -298,7 +298,7 @@ func TestDiskFailureStopsTheReplica(t *testing.T) {
 		node.fs.SetCapacity(0)
 		node.start()
 		for slot := range n.votes {
-			if slot.signer == node.id && !node.guard.signer.GetRecord().Covers(slot.vote) {
+			if slot.signer == node.id && !node.guard.signer.GetRecord().Includes(slot.vote) {
 				t.Fatalf("vote %+v was sent, but is not durable", slot.vote)
 			}
 		}
@@ -376,7 +376,7 @@ func TestRosterChangesWithoutAHalt(t *testing.T) {
 	n.runLoadedBlocks(12)
 
 	// A wiped validator follows both transitions to a snapshot, and verifies old blocks against their rosters.
-	joining.restartWith(vfs.NewMemory())
+	joining.relaunchWith(vfs.NewMemory())
 	n.runUntilRecovered(joining)
 	if _, err := joining.ReadTransition(1); err != nil || joining.slowPaths["snapshot installed"] != 1 {
 		t.Fatalf("ReadTransition(1) returned %v with events %v", err, joining.slowPaths)

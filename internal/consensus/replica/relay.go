@@ -69,8 +69,13 @@ func (s *shardRelay) getWaves() *[len(wavePriorities)]chain.Bitmap {
 	return s.waves
 }
 
-func (s *shardRelay) handleShard(from chain.ValidatorID, shard *protocol.Shard) {
+// handleShard reports whether shard must wait for the proposer to name the failed relays.
+func (s *shardRelay) handleShard(from chain.ValidatorID, shard *protocol.Shard) (isEarly bool) {
 	receipt, err := s.shards.HandleShard(from, shard)
+	if receipt.IsEarly {
+		s.countSlowPath("early shard")
+		return true
+	}
 	if err != nil {
 		s.countDrop(err.Error())
 	}
@@ -94,6 +99,7 @@ func (s *shardRelay) handleShard(from chain.ValidatorID, shard *protocol.Shard) 
 	if receipt.MustRelay && s.number == s.schedule.round && (lane >= len(s.plan.Ranges) || !s.takenOver.Has(lane)) {
 		s.relayShard(shard)
 	}
+	return false
 }
 
 // relayShard forwards a shard to all but its dealer. An oversized block must not occupy the uplink into the next

@@ -8,6 +8,7 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/dissemination"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
+	"github.com/bilvana/mixledger/internal/lab/longtest"
 )
 
 // startWithFaultyMajority starts a network whose members from honestCount on are faulty, and have 1 unit of stake
@@ -116,6 +117,7 @@ func TestRelaysCannotReplaceTheLaneOfAnHonestBuilder(t *testing.T) {
 
 // Repairs make the honest validators ask for pacing, and a paced validator's wait grows with the exits' claimed delay.
 func TestFalseHandoffDelaysPostponeRepairsForFewRounds(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	n, faulty := startWithFaultyMajority(t, 4, 16, 1)
 	n.runBlocks(1)
@@ -231,4 +233,59 @@ func TestExitsPrecedeTheSecondWaveOnlyInTheLastRanges(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestShardsThatOvertakeTheNamingOfFailedRelaysAreKept(t *testing.T) {
+	n := startNetwork(t, 48)
+	plan, proposer := n.waitForPlan(), n.getProposer()
+	receiver := n.nodes[(int(proposer.id)+1)%len(n.nodes)]
+	n.runUntil(time.Second, "the plan arrives", func() bool { return receiver.current.round.plan != nil })
+	round := receiver.current.round
+	var failed chain.Bitmap
+	for id := range plan.Relays.All() {
+		if id != receiver.id && id != proposer.id && 2*(failed.Count()+1) <= plan.Relays.Count() {
+			failed.Set(id)
+		}
+	}
+	dealer := dissemination.NewStream(dissemination.Config{
+		Position: round.position, Self: proposer.id, Proposer: proposer.id, Plan: plan, GetLaneLimit: round.getLaneLimit,
+	})
+	deliverShard := func(relay chain.ValidatorID, shard *protocol.Shard) {
+		if !failed.Has(relay) {
+			round.handleMessage(relay, shard)
+		}
+	}
+	part := dealer.DealLane(0, make([]byte, 60_000), deliverShard)
+	dealer.SetFailedRelays(failed)
+	dealer.DealToSubstitutes(deliverShard)
+	if round.shards.HasData(part) {
+		t.Fatal("the lane is restored without the substitutes' shards")
+	}
+	round.handleMessage(proposer.id, &protocol.Heartbeat{Position: round.position, FailedRelays: failed})
+	if n.requireNoError(receiver.Advance(n.now)); !round.shards.HasData(part) {
+		t.Fatalf("the lane is not restored, and the drops are %v", receiver.drops)
+	}
+}
+
+// The quorum needs two validators whose earlier processes were sent every shard as a repair.
+func TestNewProcessGetsTheRepairsOfItsPredecessorAgain(t *testing.T) {
+	n := startNetwork(t, 4)
+	n.runBlocks(1)
+	proposer := n.getProposer()
+	recipients := []*testNode{n.nodes[(proposer.id+1)%4], n.nodes[(proposer.id+2)%4]}
+	n.filter = func(_, to chain.ValidatorID, message protocol.Message) bool {
+		return message.GetKind() != protocol.KindShard || to != recipients[0].id && to != recipients[1].id
+	}
+	proposer.Submit(n.now, [][]byte{n.signPayment(0, 500)}) // A lane below 32 KiB has proofs.
+	n.runUntil(2*slotLength, "proposal", func() bool { return proposer.current.round.proposal != nil })
+	n.runFor(3 * time.Second)
+	if n.getHeight() != 1 || n.countEvents("shard request") == 0 {
+		t.Fatalf("height is %d after %d requests, expected 1 and at least one request", n.getHeight(), n.countEvents("shard request"))
+	}
+	n.filter = nil
+	for _, node := range recipients {
+		node.stop()
+		node.start()
+	}
+	n.runUntil(repairTimeout, "block 2", func() bool { return n.getHeight() == 2 })
 }

@@ -45,7 +45,7 @@ func (s *repairServer) handleRequest(from chain.ValidatorID, request *protocol.S
 		stripe   protocol.Stripe
 	}
 	s.queue.QueueRequest(from, requestKey{s.position, request.Stripe}, func() (cost int) {
-		for _, shard := range s.shards.SelectRepairShards(from, request) {
+		for _, shard := range s.shards.SelectRepairShards(from, s.peers.getProcessNonce(from), request) {
 			cost += len(shard.Data)
 			s.outbox.send(from, s.selectPriority(from, len(shard.Data)), shard)
 		}

@@ -103,10 +103,10 @@ func TestRandomRepeatedBlocksDoNotForkOrHalt(t *testing.T) {
 				case draw < 1:
 					n.deliveries = nil
 					for _, node := range n.nodes {
-						node.restartWith(node.fs)
+						node.relaunchWith(node.fs)
 					}
 				case draw < 3:
-					target.restartWith(target.fs)
+					target.relaunchWith(target.fs)
 				case draw < 12:
 					position := target.current.round.position
 					position.Round++

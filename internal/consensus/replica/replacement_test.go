@@ -33,7 +33,7 @@ func TestRemovedValidatorDoesNotAnswerForItsSuccessor(t *testing.T) {
 			// Start the successor from a snapshot of the change, since it has the ID of the removed member only from then on.
 			wiped.store.writeSnapshot()
 			copySnapshot(t, wiped.fs, disk)
-			successor.restartWith(disk)
+			successor.relaunchWith(disk)
 			n.runBlocks(2)
 
 			// The others commit two more heights while one validator is partitioned.
@@ -66,8 +66,8 @@ func TestRemovedValidatorDoesNotAnswerForItsSuccessor(t *testing.T) {
 			}
 			// The harness then reports a fork, and not the conflicting vote that precedes it.
 			maps.DeleteFunc(n.votes, func(slot voteSlot, _ chain.Hash) bool { return slot.vote.Height > height })
-			faulty.restartWith(faultyDisk)
-			wiped.restartWith(vfs.NewMemory())
+			faulty.relaunchWith(faultyDisk)
+			wiped.relaunchWith(vfs.NewMemory())
 			n.submitPayments(16, 1)
 			n.runFor(2 * time.Minute)
 			if wiped.getHeight() != height || !wiped.guard.signer.IsStale() {

@@ -239,6 +239,9 @@ func (r *Replica) dispatchMessage(from chain.ValidatorID, message protocol.Messa
 			h.handleStatus(from, message)
 		}
 	case *protocol.Probe:
+		if isMember {
+			r.peers.setProcessNonce(from, message.Nonce)
+		}
 		if r.guard.answerProbe(from, message) {
 			h.gossip.sendReply(from, 0, h.round)
 		}

@@ -113,14 +113,14 @@ func TestRandomRestartsWithByzantineValidatorsKeepEveryCertifiedBlock(t *testing
 				case draw < 1:
 					b.deliveries = nil
 					for _, node := range b.nodes {
-						node.restartWith(node.fs)
+						node.relaunchWith(node.fs)
 					}
 				case draw < 5 && slices.Contains(ids, int(node.id)):
 					// A stale approver may contradict its lost votes.
 					maps.DeleteFunc(b.votes, func(slot voteSlot, _ chain.Hash) bool { return slot.signer == node.id })
-					node.restartWith(vfs.NewMemory())
+					node.relaunchWith(vfs.NewMemory())
 				case draw < 5:
-					node.restartWith(node.fs)
+					node.relaunchWith(node.fs)
 				case draw < 25 && step >= approvalStep:
 					_ = node.ApproveRestart(b.now, node.getHeight()+1) // The operator repeats it after a refusal.
 				case draw < 70:

@@ -121,7 +121,7 @@ func TestRepeatedApprovalDoesNotReleaseAboveARestartThatMovesStake(t *testing.T)
 			n.filter = func(from, to chain.ValidatorID, message protocol.Message) bool {
 				return from != committerID && to != committerID && dropPrecommits(message)
 			}
-			wiped.restartWith(vfs.NewMemory())
+			wiped.relaunchWith(vfs.NewMemory())
 			n.runFor(slotLength)
 			n.approveRestart(wiped)
 			n.isolateNode(committerID)
@@ -185,7 +185,7 @@ func TestOldApprovalsDoNotReleaseLostDisks(t *testing.T) {
 		return dropPrecommits(message)
 	}, nil
 	for _, node := range wiped {
-		node.restartWith(vfs.NewMemory())
+		node.relaunchWith(vfs.NewMemory())
 	}
 	n.runFor(slotLength)
 	maps.DeleteFunc(n.votes, func(slot voteSlot, _ chain.Hash) bool { return slot.vote.Height == 3 })
@@ -221,7 +221,7 @@ func TestApprovalsOfThePreviousReleaseCountAsLostVotes(t *testing.T) {
 				directory := []*vfs.Memory{node.fs, node.keyFS}[index%2]
 				n.requireNoError(vfs.WriteFileAtomic(directory, approvalFileNameV2, approval))
 			}
-			node.restartWith(node.fs)
+			node.relaunchWith(node.fs)
 		}
 		n.runFor(time.Second)
 		n.approveRestart(n.nodes...)

@@ -28,7 +28,7 @@ func TestJoinedValidatorGivesAStaleApproverNoSupport(t *testing.T) {
 	}
 	n.requireNoError(n.findRevertedBlock(func() {
 		restoreFaulty()
-		n.nodes[wiped].restartWith(vfs.NewMemory())
+		n.nodes[wiped].relaunchWith(vfs.NewMemory())
 		n.runFor(2 * time.Second)
 		n.requireNoError(n.nodes[faulty].AttestAndApproveRestart(n.now, 3))
 		n.requireNoError(n.nodes[wiped].ApproveRestart(n.now, 3))
@@ -36,7 +36,7 @@ func TestJoinedValidatorGivesAStaleApproverNoSupport(t *testing.T) {
 	if events := n.nodes[laggard].slowPaths; events["restart joined"] == 0 {
 		t.Fatalf("setup: the lagging validator has not joined; its events are %v", events)
 	}
-	if n.nodes[laggard].restartWith(n.nodes[laggard].fs); !n.nodes[laggard].guard.signer.HasJoined() {
+	if n.nodes[laggard].relaunchWith(n.nodes[laggard].fs); !n.nodes[laggard].guard.signer.HasJoined() {
 		t.Error("the next process takes the saved restart round for its operator's approval")
 	}
 }

@@ -142,7 +142,7 @@ func TestAttestationEndsWithItsProcessAndMakesNoOriginal(t *testing.T) {
 	n.runFor(slotLength)
 	n.requireNoError(moved.AttestAndApproveRestart(n.now, 3))
 	n.requireNoVotesBeyondTheWait()
-	moved.restartWith(moved.fs)
+	moved.relaunchWith(moved.fs)
 	n.runFor(slotLength)
 	if status := moved.GetStatus(); !status.DiskIsCopy || status.RestartApprovers.Count() > 0 {
 		t.Fatalf("status is %+v, expected an unconfirmed copy and no approver", status)

@@ -9,10 +9,11 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
+	"github.com/bilvana/mixledger/internal/lab/longtest"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
-var restartSeedCount = flag.Uint64("restart-seeds", 25, "number of seeds of TestRandomRestartsKeepEveryCertifiedBlock")
+var restartSeedCount = flag.Uint64("restart-seeds", longtest.Choose[uint64](12, 25), "number of seeds of TestRandomRestartsKeepEveryCertifiedBlock")
 
 // listCertifiedBlocks returns, by height, the blocks for which a quorum has sent precommits, whoever received them.
 func (n *testNetwork) listCertifiedBlocks() map[uint64]chain.Hash {
@@ -54,7 +55,7 @@ func TestRandomRestartsKeepEveryCertifiedBlock(t *testing.T) {
 				if rank < lowest || rank < count-lowest && random.IntN(2) == 0 {
 					disk = vfs.NewMemory()
 				}
-				n.nodes[index].restartWith(disk)
+				n.nodes[index].relaunchWith(disk)
 			}
 			// Operators approve in a random order and at different times, each once its validator has caught up.
 			for _, index := range random.Perm(count) {
@@ -112,7 +113,7 @@ func TestRandomRestartsWithDelayedDuplicatesKeepEveryCertifiedBlock(t *testing.T
 				if rank < lowest || rank < count-lowest && random.IntN(2) == 0 {
 					prefixes = [][]string{nil, {candidatePrefix}, {candidatePrefix, "blocks", "snapshot"}}[random.IntN(3)]
 				}
-				n.nodes[index].restartWithFiles(prefixes...)
+				n.nodes[index].relaunchWithFiles(prefixes...)
 			}
 			isResumed := func() bool {
 				tip := n.nodes[0].store.tip
@@ -124,7 +125,7 @@ func TestRandomRestartsWithDelayedDuplicatesKeepEveryCertifiedBlock(t *testing.T
 				}
 				node := n.nodes[random.IntN(count)]
 				if step < 120 && random.IntN(10) == 0 {
-					node.restartWith(node.fs)
+					node.relaunchWith(node.fs)
 				} else if random.IntN(20) < count && node.guard.isCaughtUp() {
 					n.approveRestart(node)
 				}

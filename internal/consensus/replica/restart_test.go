@@ -21,7 +21,7 @@ func (n *testNetwork) haltByWiping(nodes ...*testNode) {
 	n.t.Helper()
 	height := n.getHeight()
 	for _, node := range nodes {
-		node.restartWith(vfs.NewMemory())
+		node.relaunchWith(vfs.NewMemory())
 	}
 	if n.runFor(time.Minute); n.getHeight() != height {
 		n.t.Fatalf("height went from %d to %d, expected a halt", height, n.getHeight())
@@ -165,7 +165,7 @@ func TestRestoredBackupDoesNotCountAsAnIntactDisk(t *testing.T) {
 	n.runLoadedBlocks(2)
 	backup := n.nodes[1].fs.Clone()
 	n.runLoadedBlocks(5)
-	n.nodes[1].restartWith(backup)
+	n.nodes[1].relaunchWith(backup)
 	n.haltByWiping(n.nodes[2], n.nodes[3])
 	n.approveRestart(n.nodes...)
 	n.requireHalted()
@@ -178,7 +178,7 @@ func TestApprovalSurvivesPowerLossAndStopsVotes(t *testing.T) {
 	n.requireRefusal(n.nodes[0].ApproveRestart(n.now, 4), "next height is 3")
 	n.approveRestart(n.nodes[:2]...)
 	for _, node := range n.nodes {
-		node.restartWith(node.fs)
+		node.relaunchWith(node.fs)
 	}
 	n.requireRefusal(n.nodes[2].ApproveRestart(n.now, 3), "has not caught up")
 	n.requireHalted()
@@ -204,7 +204,7 @@ func TestApprovalOfAStaleValidatorEndsWithItsProcess(t *testing.T) {
 				t.Fatalf("validator %d lists the approvers %04b, expected %04b", node.id, approvers[0], expected[0])
 			}
 		}
-		n.nodes[3].restartWith(n.nodes[3].fs)
+		n.nodes[3].relaunchWith(n.nodes[3].fs)
 	}
 }
 
@@ -259,7 +259,7 @@ func TestUpgradeKeepsAFormat1BlockThatNobodySaved(t *testing.T) {
 			data, err := os.ReadFile(directory + "data/" + entry.Name())
 			n.requireNoError(errors.Join(err, vfs.WriteFileAtomic(disk, entry.Name(), data)))
 		}
-		node.restartWith(disk)
+		node.relaunchWith(disk)
 	}
 	if n.runFor(time.Minute); n.getHeight() != 2 || len(n.votes) > 0 {
 		t.Fatalf("height is %d after %d votes in format 1, expected 2 and none", n.getHeight(), len(n.votes))
@@ -268,7 +268,7 @@ func TestUpgradeKeepsAFormat1BlockThatNobodySaved(t *testing.T) {
 	// Validator 0 stores the block in today's form, and must be able to read it again.
 	n.runUntil(slotLength, "a vote", func() bool { return n.nodes[0].highestVoteHeight > 0 })
 	n.deliveries = nil
-	n.nodes[0].restartWith(n.nodes[0].fs)
+	n.nodes[0].relaunchWith(n.nodes[0].fs)
 	if len(n.nodes[0].current.candidates.blocks) != 1 {
 		t.Fatal("validator 0 has lost the stored block")
 	}
@@ -284,7 +284,7 @@ func TestUpgradeKeepsAFormat1BlockThatNobodySaved(t *testing.T) {
 	}
 	n.requireResumed()
 	n.runLoadedBlocks(10)
-	n.nodes[1].restartWith(vfs.NewMemory())
+	n.nodes[1].relaunchWith(vfs.NewMemory())
 	n.runUntilRecovered(n.nodes[1])
 	n.requireExecuted()
 }

@@ -31,7 +31,7 @@ func takeBackups(nodes ...*testNode) (restore func()) {
 	return func() {
 		for index, node := range nodes {
 			node.network.deliveries = nil
-			node.restartWith(backups[index])
+			node.relaunchWith(backups[index])
 		}
 	}
 }
@@ -153,7 +153,7 @@ func TestRestartResumesAfterAPowerLossWithAMemberMissing(t *testing.T) {
 			takeBackups(n.nodes[:3]...)()
 			approve := (*Replica).ApproveRestart
 			if isOneWiped {
-				n.nodes[0].restartWith(vfs.NewMemory())
+				n.nodes[0].relaunchWith(vfs.NewMemory())
 				approve = (*Replica).AttestAndApproveRestart
 			}
 			n.requireHalted()
@@ -199,7 +199,7 @@ func TestWipedMemberTakesTheSnapshotOfALaterRoster(t *testing.T) {
 		node.stop()
 	}
 	wiped := n.nodes[0]
-	wiped.restartWith(vfs.NewMemory())
+	wiped.relaunchWith(vfs.NewMemory())
 	n.lookUpTransitions(wiped, n.nodes[4])
 	n.runUntil(2*time.Second, "a snapshot", func() bool { return wiped.slowPaths["snapshot installed"] > 0 })
 }
@@ -218,7 +218,7 @@ func TestStoredTransitionDecidesItsBlock(t *testing.T) {
 			Header: node.current.candidates.get(vote.Block).Header, Certificate: chain.Certificate{Signers: certificate.Signers, Signature: certificate.Signature},
 		}
 		n.requireNoError(node.store.rosters.AddTransition(chain.Transition{Proof: proof, Change: change}))
-		node.restartWith(node.fs)
+		node.relaunchWith(node.fs)
 	}
 	n.nodes[3].stop()
 	n.runToHeight(4, 3*slotLength)
@@ -248,7 +248,7 @@ func TestSigningStateAboveLostBlocksPreventsASecondChain(t *testing.T) {
 			n.nodes[2].stop()
 		}
 		n.runToHeight(6, time.Hour)
-		n.nodes[3].restartWithFiles(signer.FileName)
+		n.nodes[3].relaunchWithFiles(signer.FileName)
 		restore()
 		n.requireNoVotes()
 	}

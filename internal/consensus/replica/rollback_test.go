@@ -75,8 +75,8 @@ func TestRepairBeforeTheProbeDoesNotHideTheLock(t *testing.T) {
 				return true
 			}
 			maps.DeleteFunc(n.votes, func(slot voteSlot, _ chain.Hash) bool { return slot.signer == faulty.id })
-			faulty.restartWith(faultyDisk)
-			restored.restartWith(backup)
+			faulty.relaunchWith(faultyDisk)
+			restored.relaunchWith(backup)
 			switch variant {
 			case "certificate_before_first_advance":
 				// node.stepReplica delivers the inbox before it calls Advance.
@@ -84,7 +84,7 @@ func TestRepairBeforeTheProbeDoesNotHideTheLock(t *testing.T) {
 			case "power_loss_after_first_witness":
 				n.runUntil(time.Second, "detection", restored.guard.signer.IsStale)
 				isWitnessReachable = true
-				restored.restartWith(restored.fs)
+				restored.relaunchWith(restored.fs)
 			}
 			restored.highestVoteHeight = 0
 			n.submitPayments(16, 1)
@@ -106,7 +106,7 @@ func TestRepairBeforeTheProbeDoesNotHideTheLock(t *testing.T) {
 func TestRepairedLockDoesNotHaltTheChain(t *testing.T) {
 	for _, variant := range []string{"control", "crashed_validator_returns", "operators_restart"} {
 		t.Run(variant, func(t *testing.T) {
-			n, proposer, restored, crashed, height := restartLockedValidator(t, variant != "control")
+			n, proposer, restored, crashed, height := relaunchLockedValidator(t, variant != "control")
 			if variant != "control" {
 				n.requireHalted()
 				if status := proposer.GetStatus(); !restored.guard.signer.IsStale() || status.Voters.Has(restored.id) {
@@ -126,15 +126,15 @@ func TestRepairedLockDoesNotHaltTheChain(t *testing.T) {
 }
 
 func TestLimitRollbackWithinAHeightHaltsThreeOfFourValidators(t *testing.T) {
-	n, _, _, _, height := restartLockedValidator(t, true)
+	n, _, _, _, height := relaunchLockedValidator(t, true)
 	if n.runFor(5 * time.Minute); n.getHeight() >= height {
 		t.Errorf("the height is %d, expected a halt below %d", n.getHeight(), height)
 	}
 }
 
-// restartLockedValidator stops crashed, and restarts restored once it has locked a block of height. If isRolledBack
+// relaunchLockedValidator stops crashed, and restarts restored once it has locked a block of height. If isRolledBack
 // is set, its disk is from before the lock.
-func restartLockedValidator(t *testing.T, isRolledBack bool) (n *testNetwork, proposer, restored, crashed *testNode, height uint64) {
+func relaunchLockedValidator(t *testing.T, isRolledBack bool) (n *testNetwork, proposer, restored, crashed *testNode, height uint64) {
 	n = startWithoutCollectors(t, 4)
 	n.runBlocks(1)
 	proposer, height = n.getProposer(), n.getHeight()+1
@@ -162,6 +162,6 @@ func restartLockedValidator(t *testing.T, isRolledBack bool) (n *testNetwork, pr
 	}
 	crashed.stop()
 	n.filter = nil
-	restored.restartWith(disk)
+	restored.relaunchWith(disk)
 	return n, proposer, restored, crashed, height
 }

@@ -41,7 +41,8 @@ type roundInfo struct {
 	servedAt   time.Time
 }
 
-func (r *roundInfo) recordHeartbeat(heartbeat *protocol.Heartbeat) {
+// recordHeartbeat reports whether heartbeat has brought the plan or the failed relays.
+func (r *roundInfo) recordHeartbeat(heartbeat *protocol.Heartbeat) (hasNewRelays bool) {
 	r.lastActivity, r.isDeclined = r.clock.now, r.isDeclined || heartbeat.Decline
 	r.takenOver |= heartbeat.TakenOver &^ 1
 	if r.plan == nil {
@@ -52,11 +53,13 @@ func (r *roundInfo) recordHeartbeat(heartbeat *protocol.Heartbeat) {
 		r.shards = dissemination.NewStream(dissemination.Config{
 			Position: r.position, Self: r.self, Proposer: r.proposerID, Plan: r.plan, GetLaneLimit: r.getLaneLimit, Random: r.random,
 		})
+		hasNewRelays = true
 	}
-	if r.plan != nil {
-		r.shards.SetFailedRelays(heartbeat.FailedRelays)
+	if r.plan != nil && r.shards.SetFailedRelays(heartbeat.FailedRelays) {
+		hasNewRelays = true
 	}
 	r.emit(proposalProgressed | planChanged)
+	return hasNewRelays
 }
 
 // getHandoffTime returns when the median exit hands off.
@@ -111,7 +114,7 @@ type roundState struct {
 	stream   *streamExecutor
 	proposer *proposer // nil if another validator proposes
 	server   *blocksync.Server
-	// pending holds the hand-offs and shards that precede the plan or the round.
+	// pending holds the hand-offs and shards that precede the plan, the round or the naming of the failed relays.
 	pending messageBuffer
 	// isEvaluated means that the machine has been told the verdict on the proposal.
 	isEvaluated bool
@@ -148,8 +151,7 @@ func newRound(s *schedule, c components, certificates *certificateSet, candidate
 func (r *roundState) handleMessage(from chain.ValidatorID, message protocol.RoundMessage) *protocol.Certificate {
 	switch message := message.(type) {
 	case *protocol.Heartbeat:
-		if from == r.proposerID {
-			r.recordHeartbeat(message)
+		if from == r.proposerID && r.recordHeartbeat(message) {
 			r.releasePending()
 		}
 	case *protocol.Proposal:
@@ -157,8 +159,8 @@ func (r *roundState) handleMessage(from chain.ValidatorID, message protocol.Roun
 			return message.Certificate
 		}
 	case *protocol.Shard:
-		if r.admitMessage(from, message, len(message.Data)) {
-			r.relay.handleShard(from, message)
+		if r.admitMessage(from, message, len(message.Data)) && r.relay.handleShard(from, message) {
+			r.bufferMessage(from, message, len(message.Data))
 		}
 	case *protocol.Handoff:
 		if !r.isOpen() {
@@ -189,10 +191,16 @@ func (r *roundState) isOpen() bool { return r.plan != nil && r.number <= r.sched
 
 // admitMessage buffers a message unless the round is open.
 func (r *roundState) admitMessage(from chain.ValidatorID, message protocol.Message, size int) bool {
-	if !r.isOpen() && !r.pending.addMessage(r.scope, from, message, size) {
-		r.countDrop("round buffer full")
+	if !r.isOpen() {
+		r.bufferMessage(from, message, size)
 	}
 	return r.isOpen()
+}
+
+func (r *roundState) bufferMessage(from chain.ValidatorID, message protocol.Message, size int) {
+	if !r.pending.addMessage(r.scope, from, message, size) {
+		r.countDrop("round buffer full")
+	}
 }
 
 func (r *roundState) releasePending() {

@@ -37,7 +37,7 @@ func TestFastSnapshotDownloadIsNotDuplicated(t *testing.T) {
 		return withhold(from, to, message)
 	}
 	node.link.downlinkBitsPerSecond = 10e6
-	node.restartWith(vfs.NewMemory())
+	node.relaunchWith(vfs.NewMemory())
 	n.runUntil(time.Minute, "the snapshot", func() bool { return node.slowPaths["snapshot installed"] > 0 })
 	if size := node.store.snapshots.GetOffer().Size; receivedSize != size {
 		t.Errorf("%d bytes were sent for a snapshot of %d", receivedSize, size)
@@ -62,7 +62,7 @@ func BenchmarkTwoMillionAccounts(b *testing.B) {
 		n.runBlocks(1)
 
 		start := time.Now()
-		node.restartWith(node.fs)
+		node.relaunchWith(node.fs)
 		b.ReportMetric(time.Since(start).Seconds(), "restart-s")
 
 		start = time.Now()
@@ -73,7 +73,7 @@ func BenchmarkTwoMillionAccounts(b *testing.B) {
 
 		n.withholdFirstBlock()
 		node.link.downlinkBitsPerSecond = downlinkBitsPerSecond
-		node.restartWith(vfs.NewMemory())
+		node.relaunchWith(vfs.NewMemory())
 		start = n.now
 		n.runUntil(10*time.Minute, "the download", func() bool { return node.slowPaths["snapshot installed"] > 0 && node.getHeight() == n.getHeight() })
 		b.ReportMetric(n.now.Sub(start).Seconds(), "catch-up-s")

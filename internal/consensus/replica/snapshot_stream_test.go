@@ -51,7 +51,7 @@ func TestSlowSnapshotDownloadFinishes(t *testing.T) {
 	}
 	node := n.nodes[wipedID]
 	node.link.downlinkBitsPerSecond = 4 * 8 * protocol.ChunkSize
-	node.restartWith(vfs.NewMemory())
+	node.relaunchWith(vfs.NewMemory())
 	n.runUntil(2*time.Minute, "the snapshot", func() bool { return node.slowPaths["snapshot installed"] > 0 })
 	if lag := n.getHeight() - node.getHeight(); lag < 3*n.genesis.Parameters.SnapshotBlocks {
 		t.Fatalf("setup: the download took %d blocks, expected at least three snapshot intervals", lag)
@@ -97,7 +97,7 @@ func TestDamagedOrderFileIsRebuiltAndNoOrderIsPaidTwice(t *testing.T) {
 		n.payTaggedOrders(round)
 	}
 	node := n.nodes[0]
-	node.restartWith(node.fs)
+	node.relaunchWith(node.fs)
 	for round := range byte(3) {
 		names := node.listScratchFiles()
 		if len(names) != 1 {
@@ -165,7 +165,7 @@ func TestLargeSnapshotIsWrittenInStepsAfterItsCommit(t *testing.T) {
 	if names, _ := node.fs.ListFiles(); slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "snapshot-00000000000000000004") }) {
 		t.Errorf("an aborted snapshot has left one of %q", names)
 	}
-	node.restartWith(node.fs)
+	node.relaunchWith(node.fs)
 	n.runUntil(time.Minute, "the repeated snapshot", func() bool {
 		offer := node.store.snapshots.GetOffer()
 		return offer.Height == 4 && offer == n.nodes[1].store.snapshots.GetOffer()

@@ -60,7 +60,7 @@ func TestSnapshotWithAFalseReversedTotalIsRefused(t *testing.T) {
 				return from == faultyID // Selects the faulty peer as the source.
 			}
 			node := n.nodes[wipedID]
-			node.restartWith(vfs.NewMemory())
+			node.relaunchWith(vfs.NewMemory())
 			n.runUntil(3*slotLength, "snapshot", func() bool { return node.slowPaths["snapshot installed"] > 0 || node.drops["false sync data"] > 0 })
 			n.filter = nil
 			n.runUntilRecovered(node)
@@ -165,7 +165,7 @@ func TestSlowBlocksDoNotSuppressASinglePeersSnapshot(t *testing.T) {
 		}
 		return true
 	}
-	n.nodes[0].restartWith(vfs.NewMemory())
+	n.nodes[0].relaunchWith(vfs.NewMemory())
 	n.runUntil(40*time.Second, "a snapshot", func() bool { return n.nodes[0].slowPaths["snapshot installed"] > 0 })
 }
 
@@ -190,7 +190,7 @@ func TestFalseSnapshotOfferDelaysCatchUpBriefly(t *testing.T) {
 		}
 		return true
 	}
-	n.nodes[0].restartWith(vfs.NewMemory())
+	n.nodes[0].relaunchWith(vfs.NewMemory())
 	startedAt := n.now
 	n.runUntil(10*time.Minute, "a snapshot", func() bool { return n.nodes[0].getHeight() > 0 })
 	if delay := n.now.Sub(startedAt); delay > 30*time.Second {
@@ -232,7 +232,7 @@ func TestFalseSnapshotIsNotDecodedWhileAThirdOffersOne(t *testing.T) {
 				return true
 			}
 			node := n.nodes[wipedID]
-			node.restartWith(vfs.NewMemory())
+			node.relaunchWith(vfs.NewMemory())
 			n.runUntil(2*time.Minute, "a snapshot", func() bool { return node.slowPaths["snapshot installed"] > 0 })
 			if decodedCount := node.slowPaths["false snapshot decoded"]; falseCount == 0 || decodedCount > 0 {
 				t.Fatalf("%d false snapshots were decoded after %d false chunks, expected none after at least one", decodedCount, falseCount)
@@ -256,7 +256,7 @@ func TestSinglePeersSnapshotIsDecodedOnlyWithinTheAvailableMemory(t *testing.T) 
 	}
 	node := n.nodes[0]
 	node.getAvailableMemory = func() int64 { return 1000 }
-	node.restartWith(vfs.NewMemory())
+	node.relaunchWith(vfs.NewMemory())
 	if n.runFor(time.Minute); node.getHeight() > 0 || node.slowPaths["false snapshot decoded"] == 0 {
 		t.Fatalf("the height is %d after the events %v, expected a refused snapshot", node.getHeight(), node.slowPaths)
 	}

@@ -22,7 +22,7 @@ func TestSnapshotOfATransitionNeedsAValidCertificate(t *testing.T) {
 		return true
 	}
 	node := n.nodes[0]
-	node.restartWith(vfs.NewMemory())
+	node.relaunchWith(vfs.NewMemory())
 	n.runUntilRecovered(node)
 	if node.slowPaths["snapshot installed"] > 0 || node.drops["false sync data"] == 0 {
 		t.Fatalf("events are %v and drops are %v, expected a refused snapshot", node.slowPaths, node.drops)

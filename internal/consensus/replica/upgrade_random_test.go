@@ -13,10 +13,11 @@ import (
 	"github.com/bilvana/mixledger/internal/consensus/blocksync"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/consensus/signer"
+	"github.com/bilvana/mixledger/internal/lab/longtest"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
-var upgradeSeedCount = flag.Uint64("upgrade-seeds", 15, "number of seeds of each test of random upgrades")
+var upgradeSeedCount = flag.Uint64("upgrade-seeds", longtest.Choose[uint64](8, 15), "number of seeds of each test of random upgrades")
 
 // upgradeRun is a network that starts in an earlier format.
 type upgradeRun struct {
@@ -94,8 +95,8 @@ func (u *upgradeRun) submitChange() {
 	}
 }
 
-// restartNode cuts the power of node, and may replace its disk.
-func (u *upgradeRun) restartNode(node *testNode) {
+// relaunchNode cuts the power of node, and may replace its disk.
+func (u *upgradeRun) relaunchNode(node *testNode) {
 	disk := node.fs
 	if u.hasLostDisk.Has(node.id) && u.random.IntN(3) > 0 {
 		disk = vfs.NewMemory()
@@ -107,7 +108,7 @@ func (u *upgradeRun) restartNode(node *testNode) {
 		// A stale approver may contradict its lost votes.
 		maps.DeleteFunc(u.votes, func(slot voteSlot, _ chain.Hash) bool { return slot.signer == node.id })
 	}
-	node.restartWith(disk)
+	node.relaunchWith(disk)
 }
 
 // getStoredHeight is below getHeight if every validator that had the last block has lost its disk.
@@ -209,7 +210,7 @@ func runUpgradeSeeds(t *testing.T, format chain.Format, hasByzantineValidator bo
 				changedCount++
 			}
 			for _, node := range u.nodes {
-				u.restartNode(node)
+				u.relaunchNode(node)
 			}
 			for range random.IntN(12) {
 				height := u.getStoredHeight()
@@ -218,7 +219,7 @@ func runUpgradeSeeds(t *testing.T, format chain.Format, hasByzantineValidator bo
 				if random.IntN(3) == 0 {
 					u.submitChange()
 				}
-				u.restartNode(u.nodes[random.IntN(len(u.nodes))])
+				u.relaunchNode(u.nodes[random.IntN(len(u.nodes))])
 			}
 
 			u.lossPercent = 0

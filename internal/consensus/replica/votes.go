@@ -38,7 +38,7 @@ func (v *voter) sendVotes(state tendermint.State) bool {
 	}
 	precommit := record.BuildVote(chain.Precommit)
 	if signer.IsLock(precommit) && v.candidates.get(precommit.Block) == nil &&
-		!v.guard.signer.GetRecord().Covers(precommit) {
+		!v.guard.signer.GetRecord().Includes(precommit) {
 		return false // The block must be downloaded first.
 	}
 	if prevoted := v.candidates.get(state.PrevoteValue); prevoted != nil {

@@ -141,7 +141,7 @@ func (s *Signer) HandleWitness(from chain.VoteKey, reply *protocol.ProbeReply) e
 // isLostVote reports whether this validator's signature of vote would tell it anything new.
 func (s *Signer) isLostVote(vote chain.Vote) bool {
 	isKnownStale := s.state.isStale && vote.Height <= max(s.state.witnessedHeight, s.tip.Height)
-	return vote.Round != chain.RestartRound && !s.state.record.Covers(vote) && !isKnownStale
+	return vote.Round != chain.RestartRound && !s.state.record.Includes(vote) && !isKnownStale
 }
 
 func (s *Signer) markStale(witnessedHeight uint64) {

@@ -49,8 +49,8 @@ func (r Record) getPosition() chain.Vote {
 	return chain.Vote{Height: r.Height, Round: uint32(r.State.Round), Type: chain.VoteType(r.State.Step)}
 }
 
-// Covers reports whether the record is at or past the step of vote.
-func (r Record) Covers(vote chain.Vote) bool { return CompareVotes(vote, r.getPosition()) <= 0 }
+// Includes reports whether the record is at or past the step of vote.
+func (r Record) Includes(vote chain.Vote) bool { return CompareVotes(vote, r.getPosition()) <= 0 }
 
 // BuildVote returns the vote of voteType that the record's state has cast in its round.
 func (r Record) BuildVote(voteType chain.VoteType) chain.Vote {

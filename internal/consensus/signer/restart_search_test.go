@@ -14,6 +14,7 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/consensus/tendermint"
+	"github.com/bilvana/mixledger/internal/lab/longtest"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
@@ -30,7 +31,7 @@ import (
 // passes its check, since that validator is then faulty.
 
 var (
-	searchDiskLosses = flag.Int("search.losses", 2, "number of lost disks in the exhaustive search of restarts")
+	searchDiskLosses = flag.Int("search.losses", longtest.Choose(1, 2), "number of lost disks in the exhaustive search of restarts")
 	searchBackups    = flag.Int("search.backups", 0, "how many of the first lost disks may be replaced by an old copy")
 )
 
@@ -91,7 +92,7 @@ func (s *restartSearch) signVote(p *process, step restartStep) (isSigned bool) {
 	round, supporters := tendermint.Round(vote.Round), chain.Bitmap{step.signers}
 	isLocked := record.Height == vote.Height && record.State.LockedValue != vote.Block &&
 		record.State.LockedRound != tendermint.NoRound
-	if vote.Height != p.tip.Height+1 || record.Covers(vote) || isLocked || !p.MaySignIn(round) ||
+	if vote.Height != p.tip.Height+1 || record.Includes(vote) || isLocked || !p.MaySignIn(round) ||
 		!p.IsSupportSufficient(supporters) {
 		return false
 	}
@@ -207,9 +208,9 @@ func (s *restartSearch) listSteps(steps []restartStep, state restartState, index
 	}
 	// The validators are symmetric, so the nth loss can be of one of the first n.
 	if int(state.lossCount) < *searchDiskLosses && index <= int(state.lossCount) {
-		steps = append(steps, restartStep{kind: stepRestart})
+		steps = append(steps, restartStep{kind: stepRelaunch})
 		if int(state.lossCount) < *searchBackups {
-			steps = append(steps, restartStep{kind: stepRestart, argument: 1})
+			steps = append(steps, restartStep{kind: stepRelaunch, argument: 1})
 		}
 	}
 	return steps
@@ -256,7 +257,7 @@ func TestNoInterleavingOfARestartCertifiesTwoBlocks(t *testing.T) {
 				switch step.kind {
 				case stepCommit:
 					next.certifiers = step.signers
-				case stepRestart:
+				case stepRelaunch:
 					next.lossCount++
 				}
 				if _, isVisited := visited[next]; successor != 0 && !isVisited {

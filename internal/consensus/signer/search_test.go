@@ -15,6 +15,7 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/chain/chaintest"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
+	"github.com/bilvana/mixledger/internal/lab/longtest"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
@@ -33,8 +34,8 @@ import (
 // when a validator trusts an old disk that no witness has disproved, since a second validator is then faulty.
 
 var (
-	searchHeights  = flag.Uint64("search.heights", 2, "highest height at which the exhaustive search votes")
-	searchRestarts = flag.Int("search.restarts", 2, "number of restarts in the exhaustive search")
+	searchHeights    = flag.Uint64("search.heights", 2, "highest height at which the exhaustive search votes")
+	searchRelaunches = flag.Int("search.restarts", longtest.Choose(1, 2), "number of restarts in the exhaustive search")
 )
 
 const honestCount = 3
@@ -85,7 +86,7 @@ const (
 	stepCommit          // the honest signers of the certificate
 	stepReply           // an index of search.replies
 	stepGraceExpiry
-	stepRestart // an index of process.backups followed by the current disk and an empty one, and searchState.certifiers
+	stepRelaunch // an index of process.backups followed by the current disk and an empty one, and searchState.certifiers
 	// stepDropBackups follows the last restart, and merges states that differ only in disks that are no longer used.
 	stepDropBackups
 )
@@ -103,7 +104,7 @@ type sentReply struct {
 type searchState struct {
 	processes [honestCount]uint32
 	// certifiers holds four bits for each height: the honest signers of its certificate, once that has been committed.
-	certifiers, restartCount uint16
+	certifiers, relaunchCount uint16
 }
 
 func getCertifiers(certifiers uint32, height uint64) uint8 {
@@ -213,14 +214,14 @@ func (s *search) changeProcess(p *process, input step) (isPossible bool) {
 		}
 		// A rejected witness shows in its consequence.
 		_ = p.HandleReply(p.tip.Roster.Members[sent.from].VoteKey, sent.reply)
-	case stepRestart:
+	case stepRelaunch:
 		var disk diskImage
 		if index := int(input.argument >> 24); index < len(p.backups) {
 			disk = p.backups[index]
 		} else if index == len(p.backups) {
 			disk = p.getDisk()
 		}
-		s.restart(p, disk, input.argument)
+		s.relaunch(p, disk, input.argument)
 	case stepDropBackups:
 		p.backups, p.isFinal = nil, true
 	}
@@ -248,8 +249,8 @@ func (s *search) finishStep(p *process, hasGraceExpired bool) outcome {
 	return outcome{next: s.indexes[description]}
 }
 
-// restart replaces the Signer of p by one that has opened disk and replayed its blocks.
-func (s *search) restart(p *process, disk diskImage, certifiers uint32) {
+// relaunch replaces the Signer of p by one that has opened disk and replayed its blocks.
+func (s *search) relaunch(p *process, disk diskImage, certifiers uint32) {
 	fs := vfs.NewMemory()
 	if disk.signing != "" {
 		writeSigningFile(s.t, fs, []byte(disk.signing))
@@ -303,9 +304,9 @@ func (s *search) listSteps(steps []step, state searchState, index int) []step {
 		}
 	}
 	// The validators are symmetric, so the nth restart can be of one of the first n.
-	if int(state.restartCount) < *searchRestarts && index <= int(state.restartCount) {
+	if int(state.relaunchCount) < *searchRelaunches && index <= int(state.relaunchCount) {
 		for disk := range len(p.backups) + 2 {
-			add(stepRestart, uint32(disk)<<24|uint32(state.certifiers))
+			add(stepRelaunch, uint32(disk)<<24|uint32(state.certifiers))
 		}
 	}
 	return steps
@@ -351,8 +352,8 @@ func TestNoInterleavingLetsAValidatorVoteAtAForgottenHeight(t *testing.T) {
 				switch next.processes[index] = result.next; input.kind {
 				case stepCommit:
 					next.certifiers |= uint16(input.argument) << (4 * after.tip.Height)
-				case stepRestart:
-					if next.restartCount++; int(next.restartCount) == *searchRestarts {
+				case stepRelaunch:
+					if next.relaunchCount++; int(next.relaunchCount) == *searchRelaunches {
 						for other, number := range next.processes {
 							next.processes[other] = s.applyStep(step{number, stepDropBackups, 0}).next
 						}
@@ -360,7 +361,7 @@ func TestNoInterleavingLetsAValidatorVoteAtAForgottenHeight(t *testing.T) {
 				}
 				if _, isVisited := visited[next]; !isVisited {
 					visited[next], pending = struct{}{}, append(pending, next)
-					if before.IsStale() && !after.IsStale() && input.kind != stepRestart {
+					if before.IsStale() && !after.IsStale() && input.kind != stepRelaunch {
 						releaseCount++
 					}
 				}

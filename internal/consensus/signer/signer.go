@@ -211,7 +211,7 @@ func (s *Signer) Save(record Record) error {
 	previous := s.state.record
 	record.Height, record.ParentCertificate = previous.Height, previous.ParentCertificate
 	record.ProposedRound = max(record.ProposedRound, previous.ProposedRound)
-	if !record.Covers(previous.getPosition()) || record.State.LockedRound < previous.State.LockedRound {
+	if !record.Includes(previous.getPosition()) || record.State.LockedRound < previous.State.LockedRound {
 		return fmt.Errorf("signing state %+v of height %d is behind the saved one, %+v", record.State, record.Height, previous.State)
 	}
 	s.state.record = record
@@ -222,7 +222,7 @@ func (s *Signer) Save(record Record) error {
 func (s *Signer) SignVote(voteType chain.VoteType, supporters chain.Bitmap) (*protocol.Vote, error) {
 	vote := s.state.record.BuildVote(voteType)
 	isPermitted := s.MaySignIn(s.state.record.State.Round) && s.IsSupportSufficient(supporters)
-	if !isPermitted || vote.Height != s.tip.Height+1 || !s.state.record.Covers(vote) {
+	if !isPermitted || vote.Height != s.tip.Height+1 || !s.state.record.Includes(vote) {
 		return nil, fmt.Errorf("vote %+v is not covered by a trusted signing state", vote)
 	}
 	return &protocol.Vote{Vote: vote, Signature: s.config.Key.Sign(vote.SignBytes(s.config.ChainID))}, nil

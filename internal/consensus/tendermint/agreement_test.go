@@ -27,7 +27,7 @@ type agreementRun struct {
 	decisions map[ValueID]bool
 }
 
-func (r *agreementRun) restartValidator(validator int, state State) {
+func (r *agreementRun) relaunchValidator(validator int, state State) {
 	r.machines[validator] = NewMachine(state)
 	r.tallies[validator] = NewTally([]uint64{1, 1, 1, 1})
 	r.recordOutputs(validator, r.machines[validator].Start())
@@ -71,7 +71,7 @@ func (r *agreementRun) runStep() {
 	case choice < 32:
 		r.recordOutputs(validator, machine.HandleTimeout(state.Step, state.Round))
 	case choice < 34:
-		r.restartValidator(validator, state)
+		r.relaunchValidator(validator, state)
 	case choice < 55:
 		r.deliverVote(validator, sentVote{faultyValidator, Output{VoteType: Prevote + VoteType(r.random.IntN(2)), Round: state.Round, Value: value}})
 	case len(r.votes) > 0:
@@ -84,7 +84,7 @@ func TestAgreementUnderAdversarialSchedule(t *testing.T) {
 	for seed := range uint64(3000) {
 		run := &agreementRun{t: t, random: rand.New(rand.NewPCG(seed, 0)), decisions: make(map[ValueID]bool)}
 		for validator := range honestCount {
-			run.restartValidator(validator, NewState())
+			run.relaunchValidator(validator, NewState())
 		}
 		for range 400 {
 			run.runStep()

@@ -20,7 +20,7 @@ func runPerItem(b *testing.B, name string, itemCount int, run func()) {
 func BenchmarkX25519(b *testing.B) {
 	scalars, points, out := generateArrays(1, 32), generateArrays(2, 32), make([][32]byte, 32)
 	runOnBackends(b, func(b *testing.B, implementation backend) {
-		for _, size := range []int{1, 8, 32} {
+		for _, size := range []int{1, 4, 8, 32} {
 			runPerItem(b, fmt.Sprintf("variable/%d", size), size, func() { implementation.multiply(out[:size], scalars, points) })
 			runPerItem(b, fmt.Sprintf("base/%d", size), size, func() { implementation.multiplyBase(out[:size], scalars) })
 		}

@@ -1,7 +1,7 @@
 // Package curve provides batched X25519, and Ed25519 verification and half-aggregation.
 //
 // Every batch function has two implementations with identical results: the
-// vector kernels of the kernel_ files, for AVX-512 IFMA or AVX2 as the CPU
+// vector kernels of the kernel_ files, for AVX-512 IFMA or AVX2 with FMA as the CPU
 // allows, and portable libraries. GODEBUG=cpu.avx512bw=off selects AVX2. Adding
 // cpu.avx2=off, or the purego build tag, selects the libraries.
 //

@@ -116,7 +116,7 @@ func checkX25519(t *testing.T, b backend, scalars, points [][32]byte) {
 
 func TestX25519MatchesStandardLibrary(t *testing.T) {
 	runOnBackends(t, func(t *testing.T, b backend) {
-		for _, size := range []int{0, 1, 5, 7, 8, 9, 16, 24, 25, 31, 32, 33, 65, 500} {
+		for _, size := range []int{0, 1, 2, 4, 5, 7, 8, 9, 12, 13, 16, 24, 25, 31, 32, 33, 65, 500} {
 			checkX25519(t, b, generateArrays(byte(size), size), generateArrays(byte(size+100), size))
 		}
 		edges := listEdgeEncodings()

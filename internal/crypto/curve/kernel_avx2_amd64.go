@@ -2,10 +2,12 @@
 
 package curve
 
-// The libraries are faster below these sizes. See journal/avx2-kernels.md.
+// The libraries are faster below these sizes. See journal/avx2-kernels.md and journal/validator-cpu.md.
 const (
+	// minAVX2LadderCount applies to X25519, where one item takes as long as four.
+	minAVX2LadderCount = 2
 	// minAVX2LaneCount applies where one item takes as long as eight.
-	minAVX2LaneCount = 5
+	minAVX2LaneCount = 3
 	// minAVX2SignatureCount covers the fixed cost of the buckets.
 	minAVX2SignatureCount = 64
 )
@@ -21,7 +23,7 @@ func selectBySize(size, minKernelSize int) backend {
 }
 
 func (avx2Backend) multiply(out, scalars, points [][32]byte) {
-	selectBySize(len(out), minAVX2LaneCount).multiply(out, scalars, points)
+	selectBySize(len(out), minAVX2LadderCount).multiply(out, scalars, points)
 }
 
 func (avx2Backend) multiplyBase(out, scalars [][32]byte) {

@@ -13,7 +13,7 @@ import (
 type point struct{ x, y, z, t element }
 
 // precomputedPoint is one affine point per lane as y+x, y-x and 2dxy, with
-// limbs that fit the multiplier.
+// limbs that fit the multiplier: integers with IFMA, and doubles with AVX2.
 type precomputedPoint [3]element
 
 var identityPoint = point{y: elementOne, z: elementOne}

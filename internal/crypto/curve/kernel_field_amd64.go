@@ -21,8 +21,7 @@ const (
 type vector [laneCount]uint64
 
 // element is one integer modulo p = 2^255-19 per lane, in five limbs of radix
-// 2^51. Limbs are at most 2^60 with IFMA and 2^51+2^45 with AVX2; the generator
-// proves that the kernels keep this.
+// 2^51. Limbs are at most 2^60; the generator proves that the kernels keep this.
 type element [5]vector
 
 var (

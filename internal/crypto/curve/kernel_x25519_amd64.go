@@ -27,7 +27,7 @@ func (kernelBackend) multiply(out, scalars, points [][32]byte) {
 		for lane := range end - start {
 			w.u.setLane(lane, &points[start+lane])
 		}
-		w.runLadder()
+		w.runLadder(end - start)
 		*numerator, *denominator = w.ladder.x2, w.ladder.z2
 	})
 }
@@ -77,7 +77,7 @@ func (w *x25519Workspace) divide(width int) {
 
 // runLadder overwrites w.scalars. The final swap of RFC 7748 is omitted because
 // a clamped scalar is even.
-func (w *x25519Workspace) runLadder() {
+func (w *x25519Workspace) runLadder(itemCount int) {
 	// A step swaps when its bit differs from the bit above it.
 	for lane := range laneCount {
 		for word := range w.scalars {
@@ -89,7 +89,8 @@ func (w *x25519Workspace) runLadder() {
 		}
 	}
 	w.ladder = ladderState{x2: elementOne, x3: w.u, z3: elementOne}
+	halfCount := uint64((2*itemCount + laneCount - 1) / laneCount)
 	for bit := 254; bit >= 0; bit-- {
-		stepLadder(&w.ladder, &w.u, &w.scalars[bit/64], 1<<(bit%64))
+		stepLadder(&w.ladder, &w.u, &w.scalars[bit/64], 1<<(bit%64), halfCount)
 	}
 }

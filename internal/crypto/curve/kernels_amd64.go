@@ -7,7 +7,7 @@ import "golang.org/x/sys/cpu"
 //go:generate go run -C generator . -out ../kernels_amd64.s
 
 // kernelBackend runs eight independent computations in vector lanes: all at once with AVX-512
-// IFMA, otherwise four at a time with AVX2. The kernels below have no data-dependent branches,
+// IFMA, otherwise four at a time with AVX2 and FMA. The kernels below have no data-dependent branches,
 // and only addToBuckets has data-dependent addresses. An output may be the same pointer as an input.
 type kernelBackend struct{}
 
@@ -18,7 +18,7 @@ func selectBackend() backend {
 	switch {
 	case hasIFMA:
 		return kernelBackend{}
-	case cpu.X86.HasAVX2:
+	case cpu.X86.HasAVX2 && cpu.X86.HasFMA:
 		return avx2Backend{}
 	default:
 		return libraryBackend{}
@@ -51,9 +51,10 @@ func squareFiveTimesWide(out, a *[blockWidth]element)
 
 // stepLadder runs one Montgomery ladder iteration, after swapping the two points
 // in the lanes where swapBits&bit is nonzero. The limbs of u are below 2^51.
+// halfCount is 2, or 1 if the upper four lanes are unused.
 //
 //go:noescape
-func stepLadder(state *ladderState, u *element, swapBits *vector, bit uint64)
+func stepLadder(state *ladderState, u *element, swapBits *vector, bit, halfCount uint64)
 
 //go:noescape
 func addPoints(out, p, q *point)

@@ -26,7 +26,7 @@ func init() {
 func requireKernels(t testing.TB) {
 	t.Helper()
 	if activeBackend == (libraryBackend{}) {
-		t.Skip("the CPU lacks AVX2")
+		t.Skip("the CPU lacks AVX2 or FMA")
 	}
 }
 
@@ -59,12 +59,9 @@ func getLaneValue(e *element, lane int) *big.Int {
 // Random field elements almost never reach the limb values where carries go wrong.
 func TestFieldKernelsAtLimbBounds(t *testing.T) {
 	requireKernels(t)
-	maxLimb := uint64(1 << 60)
-	if !hasIFMA {
-		maxLimb = 1<<51 + 1<<45
-	}
+	const maxLimb uint64 = 1 << 60
 	random := rand.New(rand.NewPCG(1, 2))
-	limbs := []uint64{0, 1, 18, 19, 1<<26 - 1, 1 << 26, limbMask - 19, limbMask - 18, limbMask, limbMask, limbMask, limbMask + 1, min(1<<52-1, maxLimb), maxLimb - 1, maxLimb}
+	limbs := []uint64{0, 1, 18, 19, 1<<50 - 1, 1 << 50, 1<<50 + 1, maxLimb - 1<<50 - 1, limbMask - 19, limbMask - 18, limbMask, limbMask, limbMask, limbMask + 1, 1<<52 - 1, maxLimb - 1, maxLimb}
 	generateElement := func() (e element) {
 		for i := range len(e) * laneCount {
 			e[i/laneCount][i%laneCount] = limbs[random.IntN(len(limbs))]
@@ -161,7 +158,7 @@ func BenchmarkKernel(b *testing.B) {
 		name string
 		run  func()
 	}{
-		{"stepLadder", func() { stepLadder(&x.ladder, &x.u, &x.indexes, 1) }},
+		{"stepLadder", func() { stepLadder(&x.ladder, &x.u, &x.indexes, 1, 2) }},
 		{"squareFiveTimes", func() { squareFiveTimes(&d.x[0], &d.x[0]) }},
 		{"squareBlockFiveTimes", func() { squareAll(d.x[:], d.x[:], 5) }},
 		{"addPoints", func() { addPoints(&m.totals[0], &m.totals[0], &m.running[0]) }},
@@ -191,7 +188,8 @@ func TestAVX2BodiesUseOnlyAVX2(t *testing.T) {
 		t.Fatal(err)
 	}
 	mnemonics := strings.Fields(`VMOVDQU VMOVQ VPMOVSXBQ VPBROADCASTQ VINSERTI128 VEXTRACTI128 VPUNPCKLQDQ VPUNPCKHQDQ
-		VPERMD VBLENDVPD VPADDQ VPSUBQ VPMULUDQ VPAND VPXOR VPSLLQ VPSRLQ VZEROUPPER`)
+		VPERMD VBLENDVPD VPADDQ VPSUBQ VPMULUDQ VPAND VPXOR VPSLLQ VPSRLQ VZEROUPPER
+		VMOVDQA VADDPD VSUBPD VFMADD231PD VFMSUB231PD`)
 	avx512Operand := regexp.MustCompile(`\b(Z\d+|K\d|[XY](1[6-9]|[23]\d))\b|VPS[LR]LQ.*\(`)
 	bodies := regexp.MustCompile(`(?s)\navx2:.*?\tRET`).FindAllString(string(source), -1)
 	if len(bodies) == 0 {

@@ -30,7 +30,7 @@ func describePresence(report *presence.Report) []section {
 	}
 	for _, r := range report.Queries {
 		queries.Rows = append(queries.Rows, []string{
-			r.Phones, fmt.Sprint(r.ChecksPerWeek), fmt.Sprint(r.MixCount), formatShare(r.Guard), formatShare(r.FreshExits),
+			r.Phones, fmt.Sprint(r.QueriesPerWeek), fmt.Sprint(r.MixCount), formatShare(r.Guard), formatShare(r.FreshExits),
 		})
 	}
 	routes := section{
@@ -40,7 +40,7 @@ func describePresence(report *presence.Report) []section {
 	}
 	for _, r := range report.Routes {
 		routes.Rows = append(routes.Rows, []string{
-			r.Phones, fmt.Sprint(r.ChecksPerWeek), string(r.Design), formatShare(r.Named), formatShare(r.SeenByMiddles), formatShare(r.SeenByExits),
+			r.Phones, fmt.Sprint(r.QueriesPerWeek), string(r.Design), formatShare(r.Named), formatShare(r.SeenByMiddles), formatShare(r.SeenByExits),
 		})
 	}
 	return []section{payments, queries, routes}
@@ -56,7 +56,7 @@ func evaluatePresence(report *presence.Report) (verdicts []Verdict) {
 		})
 	}
 	for _, r := range report.Queries {
-		if r.ChecksPerWeek > 1 {
+		if r.QueriesPerWeek > 1 {
 			verdicts = append(verdicts, Verdict{
 				Setting:   formatPresenceTitle(report) + ", online times and daily balance checks",
 				Adversary: fmt.Sprintf("%d of the exits against phones %s", r.MixCount, r.Phones),

@@ -23,7 +23,7 @@ func TestReportIsWrittenAsJSONAndHTML(t *testing.T) {
 			Scale: history.Scale{Phones: 100}, Curves: []history.Curve{{Adversary: history.Adversary{Name: "a <b>"}, Points: points}},
 		},
 		Presence: &presence.Report{
-			Payments: []presence.PaymentResult{{IdentifiedAfter: 2, Carried: 0.94}}, Queries: []presence.QueryResult{{ChecksPerWeek: 7, Guard: 0.026}},
+			Payments: []presence.PaymentResult{{IdentifiedAfter: 2, Carried: 0.94}}, Queries: []presence.QueryResult{{QueriesPerWeek: 7, Guard: 0.026}},
 		},
 	}
 	directory := filepath.Join(t.TempDir(), "audit")

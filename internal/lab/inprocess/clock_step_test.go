@@ -7,16 +7,17 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/lab/longtest"
 	"github.com/bilvana/mixledger/internal/node"
 )
 
 const steppedValidatorCount = 4
 
-// restartWithSteppedClocks returns the error of every validator's wall clock, in nanoseconds.
-func (n *Network) restartWithSteppedClocks() *atomic.Int64 {
+// relaunchWithSteppedClocks returns the error of every validator's wall clock, in nanoseconds.
+func (n *Network) relaunchWithSteppedClocks() *atomic.Int64 {
 	clockError := new(atomic.Int64)
 	for index := range steppedValidatorCount {
-		n.restartWithEnvironment(index, func(environment *node.Environment) {
+		n.relaunchWithEnvironment(index, func(environment *node.Environment) {
 			environment.ReadWallClock = func() time.Time { return time.Now().Add(time.Duration(clockError.Load())) }
 		})
 	}
@@ -26,7 +27,7 @@ func (n *Network) restartWithSteppedClocks() *atomic.Int64 {
 func TestPaymentsResumeOnceTheUsedSlotsHavePassedAgain(t *testing.T) {
 	const stepBack = 3 * time.Minute
 	Run(t, steppedValidatorCount, func(t *testing.T, n *Network) {
-		clockError, phone := n.restartWithSteppedClocks(), n.OpenPhone(0)
+		clockError, phone := n.relaunchWithSteppedClocks(), n.OpenPhone(0)
 		time.Sleep(stepBack + time.Minute)
 		clockError.Store(int64(-stepBack))
 		startedAt := time.Now()
@@ -44,12 +45,13 @@ func TestPaymentsResumeOnceTheUsedSlotsHavePassedAgain(t *testing.T) {
 }
 
 func TestNetworkFollowsStepsOfAllWallClocksAndConfirmsPayments(t *testing.T) {
-	for _, wrongOffset := range []time.Duration{-3 * time.Minute, -25 * time.Second, 25 * time.Second, 72 * time.Hour} {
+	wrongOffsets := []time.Duration{-3 * time.Minute, 25 * time.Second, -25 * time.Second, 72 * time.Hour}
+	for _, wrongOffset := range longtest.Choose(wrongOffsets[:2], wrongOffsets) {
 		t.Run(wrongOffset.String(), func(t *testing.T) {
 			t.Parallel()
 			Run(t, steppedValidatorCount, func(t *testing.T, n *Network) {
 				time.Sleep(3 * time.Minute)
-				clockError, phone := n.restartWithSteppedClocks(), n.OpenPhone(0)
+				clockError, phone := n.relaunchWithSteppedClocks(), n.OpenPhone(0)
 				n.ConfirmPayment(phone, "before", 1, 1)
 				height := n.GetStatus(0).Height
 				clockError.Store(int64(wrongOffset))

@@ -10,11 +10,12 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/client"
+	"github.com/bilvana/mixledger/client/connection"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/lab/knownissue"
+	"github.com/bilvana/mixledger/internal/lab/longtest"
 	"github.com/bilvana/mixledger/internal/lab/netem"
 	"github.com/bilvana/mixledger/internal/transport/udp"
-	"github.com/bilvana/mixledger/internal/wallet/connection"
 )
 
 // The flags of TestPhonesOfFailedEntriesLoseAtMostOneSlot.
@@ -167,6 +168,7 @@ func measureLostShare(t *testing.T, name string, phones []*radioPhone, boundary 
 const maxLostShare = 0.08
 
 func TestKnownIssuePhonesOfAnEntryThatFailsLateLoseTheirSlot(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	Run(t, *validatorCount, func(t *testing.T, n *Network) {
 		affected, _, boundary := n.failEntries(8500*time.Millisecond, (*Network).SetIsolated)
@@ -196,6 +198,9 @@ func TestPhonesOfFailedEntriesLoseAtMostOneSlot(t *testing.T) {
 	} {
 		for _, offset := range test.instants {
 			t.Run(fmt.Sprint(test.name, " at ", offset), func(t *testing.T) {
+				if test.name == "partitioned" {
+					longtest.SkipUnlessEnabled(t)
+				}
 				t.Parallel()
 				Run(t, *validatorCount, func(t *testing.T, n *Network) {
 					affected, others, boundary := n.failEntries(offset, test.setFailed)

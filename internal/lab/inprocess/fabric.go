@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/pipelistener"
@@ -48,10 +49,13 @@ type socket struct {
 	address netip.AddrPort
 	// urgent and other are the queues of udp.ListenPrioritized.
 	urgent, other chan arrival
-	receiveMutex  sync.Mutex
-	ctx           context.Context
-	cancel        context.CancelFunc
-	cpu           cpu
+	// otherLimit is the argument of LimitQueue. urgentUntil is when the core will have received the current urgent datagram.
+	otherLimit   atomic.Int64
+	urgentUntil  atomic.Pointer[time.Time]
+	receiveMutex sync.Mutex
+	ctx          context.Context
+	cancel       context.CancelFunc
+	cpu          cpu
 }
 
 func (f *fabric) listenUDP(address string, receive func([]udp.Datagram)) (udp.Conn, error) {
@@ -62,6 +66,8 @@ func (f *fabric) listenUDP(address string, receive func([]udp.Datagram)) (udp.Co
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &socket{fabric: f, address: parsed, ctx: ctx, cancel: cancel}
 	s.urgent, s.other = make(chan arrival, socketQueueSize), make(chan arrival, socketQueueSize)
+	s.LimitQueue(socketQueueSize)
+	s.urgentUntil.Store(new(time.Time))
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.sockets[parsed] = s
@@ -78,7 +84,14 @@ func (s *socket) deliverArrivals(ctx context.Context, queue chan arrival, receiv
 		case next := <-queue:
 			batch := []udp.Datagram{next.Datagram}
 			process.SleepUntil(ctx, next.at)
-			if process.SleepUntil(ctx, s.cpu.addBatch(s.fabric.getCost(), batch)) {
+			for queue == s.other && time.Now().Before(*s.urgentUntil.Load()) && ctx.Err() == nil {
+				process.SleepUntil(ctx, s.urgentUntil.Load().Add(time.Nanosecond))
+			}
+			receivedAt := s.cpu.addBatch(s.fabric.getCost(), batch)
+			if queue == s.urgent {
+				s.urgentUntil.Store(&receivedAt)
+			}
+			if process.SleepUntil(ctx, receivedAt) {
 				batch[0].ArrivedAt = next.at
 				s.receiveMutex.Lock()
 				receive(batch)
@@ -100,13 +113,13 @@ func (f *fabric) deliver(from netip.AddrPort, batch []udp.Datagram) {
 		f.traffic.DatagramCount++
 		f.traffic.ByteCount += len(datagram.Data)
 		if recipient := f.sockets[datagram.Address]; recipient != nil && f.isOpen(from, datagram.Address) {
-			queue := recipient.other
+			queue, limit := recipient.other, int(recipient.otherLimit.Load())
 			if udp.IsUrgent(datagram.Data) {
-				queue = recipient.urgent
+				queue, limit = recipient.urgent, socketQueueSize
 			}
-			select {
-			case queue <- arrival{time.Now().Add(linkDelay), udp.Datagram{Address: from, Data: slices.Clone(datagram.Data)}}:
-			default:
+			if len(queue) < limit {
+				queue <- arrival{time.Now().Add(linkDelay), udp.Datagram{Address: from, Data: slices.Clone(datagram.Data)}}
+			} else {
 				f.traffic.OverflowCount++
 			}
 		}
@@ -123,6 +136,11 @@ func (f *fabric) isOpen(from, to netip.AddrPort) bool {
 
 func (f *fabric) sendFromOtherPort(datagram udp.Datagram) {
 	f.deliver(netip.AddrPort{}, []udp.Datagram{datagram})
+}
+
+// LimitQueue implements udp.QueueLimiter.
+func (s *socket) LimitQueue(datagramCount int) {
+	s.otherLimit.Store(int64(min(datagramCount, socketQueueSize)))
 }
 
 func (s *socket) Close() error {

@@ -7,14 +7,15 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/lab/longtest"
 )
 
 var instantStep = flag.Duration("instant-step", 0, "fail mixes at every multiple of this offset, not only at the worst")
 
-// listInstants returns offsets from a slot boundary.
+// listInstants returns offsets from a slot boundary. The default suite runs only the first.
 func listInstants(worst ...time.Duration) (instants []time.Duration) {
 	if *instantStep == 0 {
-		return worst
+		return longtest.Choose(worst[:1], worst)
 	}
 	for offset := time.Duration(0); offset < 10*time.Second; offset += *instantStep {
 		instants = append(instants, offset)
@@ -40,6 +41,7 @@ func measureLayerLoss(
 }
 
 func TestQuarterOfALayerFailsWithAtMostOneLostSlot(t *testing.T) {
+	t.Parallel()
 	const millisecond = time.Millisecond
 	isolate := func(n *Network, index int) { n.SetIsolated(index, true) }
 	partition := func(n *Network, index int) { n.SetPartitioned(index, true) }
@@ -56,6 +58,10 @@ func TestQuarterOfALayerFailsWithAtMostOneLostSlot(t *testing.T) {
 	} {
 		for _, offset := range test.instants {
 			t.Run(fmt.Sprint(test.name, " at ", offset), func(t *testing.T) {
+				if test.layer == chain.LayerMiddle || test.name == "entries" {
+					longtest.SkipUnlessEnabled(t)
+				}
+				t.Parallel()
 				result := measureLayerLoss(t, test.layer, offset, test.fail)
 				t.Log(result)
 				// An entry that fails between its phones' packets and their frames takes the replies with it.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/lab/longtest"
 	"github.com/bilvana/mixledger/internal/transport/udp"
 )
 
@@ -14,6 +15,7 @@ const maxHeartbeatSize = 130
 
 // Five of 16 validators send one honest validator nothing, or only the datagrams up to maxSize, such as heartbeats.
 func TestLessThanAThirdCannotRemoveAValidatorByWithholdingFromIt(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, victim := range []int{entryIndex, middleIndex, exitIndex} {
 		for _, maxSize := range []int{0, maxHeartbeatSize} {
 			if !*runsAllFaults && (victim != exitIndex || maxSize == 0) {

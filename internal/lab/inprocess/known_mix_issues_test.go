@@ -30,20 +30,18 @@ func TestKnownIssueMinorityAndOneFailedPathExcludeAnHonestEntry(t *testing.T) {
 	})
 }
 
-// Every validator suddenly handles only 10 kB a second. Their own traffic exceeds that, so it also fails without phones.
-func TestKnownIssueOverloadMakesValidatorsSuspectsOrCostsBlocks(t *testing.T) {
+// Without phones, validators of this speed save a block in every slot.
+func TestKnownIssuePhonesHaltValidatorsThatAreVerySlow(t *testing.T) {
 	t.Parallel()
 	Run(t, 6, func(t *testing.T, n *Network) {
+		const slotCount = 8
 		n.openPhones(AccountCount)
-		n.SetDatagramCost(DatagramCost{PerByte: 100 * time.Microsecond})
+		n.SetDatagramCost(DatagramCost{PerDatagram: 10 * time.Millisecond})
+		startHeight := n.GetStatus(1).Height
+		n.sleepUntilSlot(slotCount)
 		var violation error
-		for slot := 0; slot < 10 && violation == nil; slot++ {
-			height := n.GetStatus(1).Height
-			n.sleepUntilSlot(1)
-			status := n.GetStatus(1)
-			if entry := status.Members[entryIndex]; status.Height == height || !entry.Live || entry.Condition != "" {
-				violation = fmt.Errorf("slot %d has %d blocks, and the entry's condition is %q", slot, status.Height-height, entry.Condition)
-			}
+		if blockCount := n.GetStatus(1).Height - startHeight; blockCount < slotCount {
+			violation = fmt.Errorf("%d slots had %d blocks", slotCount, blockCount)
 		}
 		knownissue.ExpectFailure(t, violation)
 	})

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/lab/longtest"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 	"github.com/bilvana/mixledger/internal/node"
 	"github.com/bilvana/mixledger/internal/transport/udp"
@@ -39,7 +40,7 @@ func (n *Network) findLayer(datagram udp.Datagram) int {
 func (n *Network) setLinkFaults(faults map[int]linkFault) (setActive func(isActive bool)) {
 	switches := make(map[int]*atomic.Pointer[linkFault])
 	for index := range faults {
-		switches[index] = n.restartWithFaultyLink(index)
+		switches[index] = n.relaunchWithFaultyLink(index)
 	}
 	return func(isActive bool) {
 		for index, fault := range faults {
@@ -117,6 +118,7 @@ func TestTenthOfTheValidatorsSickIsExcludedInThreeSlotsAndReturns(t *testing.T) 
 
 // The faulty mixes lose the datagrams that are large enough for an onion or a reply, on the links to one layer.
 func TestTenthOfTheMixesDroppingPayloadCostsNoPaymentAfterTenSlots(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const minOnionSize = message.InnerPacketSize
 	for _, dropsReplies := range []bool{false, true} {
 		if dropsReplies && !*runsAllFaults {
@@ -240,6 +242,7 @@ func TestPeersThatCannotReceiveDoNotMakeAStopSafe(t *testing.T) {
 // Three of 36 validators each withhold their heartbeats from another quarter of the members, and so stay live.
 // A quarter of the middles then die at T+7.5s.
 func TestThreeValidatorsCannotPreventSuspicionCertificates(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for name, withholdsHeartbeats := range map[string]bool{"control": false, "withheld_heartbeats": true} {
 		t.Run(name, func(t *testing.T) {
 			if !withholdsHeartbeats && !*runsAllFaults {
@@ -249,7 +252,7 @@ func TestThreeValidatorsCannotPreventSuspicionCertificates(t *testing.T) {
 			Run(t, 36, func(t *testing.T, n *Network) {
 				var faults []*atomic.Pointer[linkFault]
 				for _, index := range []int{11, 23, 35} {
-					faults = append(faults, n.restartWithFaultyLink(index))
+					faults = append(faults, n.relaunchWithFaultyLink(index))
 				}
 				phones := n.openPhones(AccountCount)
 				for quarter, fault := range faults {

@@ -59,6 +59,15 @@ func RunWithParameters(t *testing.T, validatorCount int, parameters chain.Parame
 	})
 }
 
+// RunOnDisk is Run with the node directories in t.TempDir, for tests that copy or move their files. Run keeps them in
+// memory, since a network would spend most of its real time in fsync while the disk is busy.
+func RunOnDisk(t *testing.T, validatorCount int, test func(*testing.T, *Network)) {
+	runInDirectory(t, t.TempDir(), slices.Repeat([]uint64{1}, validatorCount), chain.GetDefaultParameters(""), func(t *testing.T, n *Network) {
+		n.startAllValidators()
+		test(t, n)
+	})
+}
+
 // startAllValidators returns once every validator is ready and has saved a block.
 func (n *Network) startAllValidators() {
 	for index := range n.stops {
@@ -76,7 +85,11 @@ func RunStopped(t *testing.T, validatorCount int, parameters chain.Parameters, t
 }
 
 func runStoppedWithStakes(t *testing.T, stakes []uint64, parameters chain.Parameters, test func(*testing.T, *Network)) {
-	directory, validatorCount := t.TempDir(), len(stakes)
+	runInDirectory(t, createMemoryDirectory(t), stakes, parameters, test)
+}
+
+func runInDirectory(t *testing.T, directory string, stakes []uint64, parameters chain.Parameters, test func(*testing.T, *Network)) {
+	validatorCount := len(stakes)
 	synctest.Test(t, func(t *testing.T) {
 		n := &Network{t: t, stops: make([]func(), validatorCount), fabric: fabric{
 			sockets: map[netip.AddrPort]*socket{}, listeners: map[string]*pipelistener.Listener{}, isolated: map[netip.AddrPort]bool{},

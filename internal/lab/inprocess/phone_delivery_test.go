@@ -8,6 +8,7 @@ import (
 
 	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/lab/longtest"
 	"github.com/bilvana/mixledger/internal/transport/udp"
 )
 
@@ -61,6 +62,9 @@ func TestPhonesOfASickEntryLoseAtMostThreeSlots(t *testing.T) {
 				continue
 			}
 			t.Run(fmt.Sprint(name, "/", onset), func(t *testing.T) {
+				if name != "bufferbloat_3s" && !*runsAllFaults {
+					longtest.SkipUnlessEnabled(t)
+				}
 				t.Parallel()
 				Run(t, *validatorCount, func(t *testing.T, n *Network) {
 					setActive := n.setLinkFaults(map[int]linkFault{entryIndex: create(n)})
@@ -93,6 +97,9 @@ func TestHaltOfWholeValidatorsAddsAtMostATenthToPhoneData(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			if name != "a third stops" {
+				longtest.SkipUnlessEnabled(t)
+			}
 			t.Parallel()
 			Run(t, validatorCount, func(t *testing.T, n *Network) {
 				phones := n.openPhones(AccountCount)

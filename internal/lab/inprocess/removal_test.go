@@ -126,7 +126,7 @@ func TestRemovedValidatorWaitsUntilItsSuccessorsHoldTheBlock(t *testing.T) {
 			return 0, !isHealed.Load() && isSuccessor && !phonelink.IsDatagram(datagram.Data)
 		}))
 		for index := range n.Genesis.Members {
-			n.restartWithFaultyLink(index).Store(fault)
+			n.relaunchWithFaultyLink(index).Store(fault)
 		}
 		n.WaitForStatus(0, "blocks", func(status node.Status) bool { return status.Ready })
 		n.ChangeRoster(proposal, 0, 1, 2, 3)
@@ -143,7 +143,7 @@ func TestRemovedValidatorWaitsUntilItsSuccessorsHoldTheBlock(t *testing.T) {
 }
 
 func TestValidatorKeepsItsVoteKeyWhileItWaitsToJoin(t *testing.T) {
-	Run(t, 4, func(t *testing.T, n *Network) {
+	RunOnDisk(t, 4, func(t *testing.T, n *Network) {
 		n.StopValidators(3)
 		n.ChangeRoster(removeMembers(n.Genesis.Members[3]), 0, 1, 2)
 		directory, initialized := n.Validators[3].Directory, t.TempDir()
@@ -161,7 +161,7 @@ func TestValidatorKeepsItsVoteKeyWhileItWaitsToJoin(t *testing.T) {
 // resumeChainBeforeRemovals removes validators 1 and 2, and stops everybody after runTime. It then follows "After a
 // fork" for validator 3's chain from before the removals, and returns an error unless a block follows.
 func resumeChainBeforeRemovals(t *testing.T, runTime time.Duration) (violation error) {
-	Run(t, 4, func(t *testing.T, n *Network) {
+	RunOnDisk(t, 4, func(t *testing.T, n *Network) {
 		indexes := []int{0, 1, 2, 3}
 		getDataPath := func(index int) string { return filepath.Join(n.Validators[index].Directory, node.DataDirectory) }
 		n.WaitForStatus(3, "two blocks", func(status node.Status) bool { return status.Height >= 2 })

@@ -9,7 +9,7 @@ import (
 )
 
 func TestRunningValidatorOutdatesItsBackups(t *testing.T) {
-	Run(t, 4, func(t *testing.T, n *Network) {
+	RunOnDisk(t, 4, func(t *testing.T, n *Network) {
 		getMarkerPath := func(index int) string {
 			return filepath.Join(n.Validators[index].Directory, node.DataDirectory, "origin.marker")
 		}

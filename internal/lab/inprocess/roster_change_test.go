@@ -63,7 +63,7 @@ func TestNewMemberDoesNotHelpToExcludeADelayedEntry(t *testing.T) {
 			stakes := []uint64{30, 30, 20, 1, 7, 7}
 			runStoppedWithStakes(t, stakes, chain.GetDefaultParameters(""), func(t *testing.T, n *Network) {
 				n.startAllValidators()
-				faultyLink, entryLink := n.restartWithFaultyLink(faultyIndex), n.restartWithFaultyLink(entryIndex)
+				faultyLink, entryLink := n.relaunchWithFaultyLink(faultyIndex), n.relaunchWithFaultyLink(entryIndex)
 				n.WaitForStatus(faultyIndex, "its votes", func(status node.Status) bool { return status.Ready })
 				number := n.OpenProposal(0, chain.Proposal{Add: []chain.Member{n.startCandidate(5)}})
 				n.ApproveProposal(number, 0, 3, 4, 5)

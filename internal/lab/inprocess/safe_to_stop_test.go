@@ -19,7 +19,7 @@ func TestRestartedValidatorIsNotSafeToStopWithoutTheLinkReports(t *testing.T) {
 		if status := n.GetStatus(linkedIndex); status.MayStop() {
 			t.Fatal("the validator is safe to stop before its restart")
 		}
-		n.restartWithEnvironment(linkedIndex, func(*node.Environment) {})
+		n.relaunchWithEnvironment(linkedIndex, func(*node.Environment) {})
 		for second := range 60 {
 			time.Sleep(time.Second)
 			if status := n.GetStatus(linkedIndex); status.MayStop() {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/lab/longtest"
 )
 
 var (
@@ -51,6 +52,7 @@ func (m *trafficMeter) waitForBlock(name string, timeout time.Duration) {
 // TestTrafficStaysBoundedOnSlowHosts counts the datagrams of whole validators whose hosts spend CPU time on each.
 // journal/many-validators.md has results for larger values of the flags.
 func TestTrafficStaysBoundedOnSlowHosts(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	count, factor := *trafficValidatorCount, time.Duration(*trafficCostFactor)
 	RunStopped(t, count, chain.GetDefaultParameters(""), func(_ *testing.T, n *Network) {
 		n.SetDatagramCost(DatagramCost{PerDatagram: factor * 20 * time.Microsecond, PerByte: factor * 50 * time.Nanosecond})

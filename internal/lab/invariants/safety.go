@@ -114,10 +114,10 @@ func checkBalances(r *evidence, report *Report) {
 			source = record.PayoutSource
 		}
 		for _, o := range t.Outputs {
-			isCovered := o.Amount <= balances[source]
-			if isCovered != (o.Outcome == record.StatusConfirmed) {
+			isFunded := o.Amount <= balances[source]
+			if isFunded != (o.Outcome == record.StatusConfirmed) {
 				report.addViolationf(RuleWrongBalance, "transaction %s has the output %v at a balance of %d", t.ID, o, balances[source])
-			} else if isCovered {
+			} else if isFunded {
 				balances[source] -= o.Amount
 				balances[o.Recipient] += o.Amount
 			}

@@ -307,7 +307,7 @@ func (n *Network) startValidator(id chain.ValidatorID) {
 	validator.Mixer = mix.New(mix.Config{
 		Genesis: genesis, Clock: clock, UplinkBitsPerSecond: 20e6, SendsProbes: n.sendsProbes,
 		Answer: func(encoded [][]byte) [][]byte { return n.answerRequests(validator, encoded) },
-		Scheme: n.Chain.Scheme, Signer: n.Chain.GetValidator(genesis.Members[id].Name).VoteKey,
+		Scheme: n.Chain.CachedScheme, Signer: n.Chain.GetValidator(genesis.Members[id].Name).VoteKey,
 		SendAt: sendAt, SendBundle: func(to chain.ValidatorID, _ bool, data []byte) { sendAt(time.Now(), to, data) },
 		GetDatagramCosts: validator.getDatagramCosts,
 		OnPartialShare:   func() { n.GetServer(id).AllowSilence(chain.MaxSkippedSlots * SlotLength) },
@@ -322,7 +322,7 @@ func (n *Network) startValidator(id chain.ValidatorID) {
 			return transition, nil
 		},
 	})
-	n.RestartServer(id)
+	n.RelaunchServer(id)
 	n.Update(func() { n.publishState(id) })
 	go validator.Mixer.Run()
 }
@@ -336,8 +336,8 @@ func (n *Network) StartProbes() {
 	}
 }
 
-// RestartServer gives validator id a phone link server without sessions.
-func (n *Network) RestartServer(id chain.ValidatorID) {
+// RelaunchServer gives validator id a phone link server without sessions.
+func (n *Network) RelaunchServer(id chain.ValidatorID) {
 	validator, genesis := n.Validators[id], n.Chain.Genesis
 	address := netip.MustParseAddrPort(formatValidatorAddress(int(id)))
 	server := phonelink.NewServer(phonelink.Config{
@@ -492,7 +492,7 @@ func (n *Network) commitBlock() {
 			n.Actions.HopReports = append(n.Actions.HopReports, n.Chain.ReportHops(n.t, id, *hops))
 		}
 	}
-	next, applyErr := directory.Apply(n.Chain.Scheme, genesis, header.Height, round, n.Actions)
+	next, applyErr := directory.Apply(n.Chain.CachedScheme, genesis, header.Height, round, n.Actions)
 	if err := errors.Join(err, applyErr); err != nil {
 		n.t.Error(err)
 		return

@@ -26,7 +26,7 @@ const (
 func (sim *simulation) selectBlackout() error {
 	s := &scenario{
 		incident: incidentBlackout, allocation: sim.scenario.allocation, faultDuration: powerReturnTime + maxResumptionDelay + time.Second,
-		maxLatency: sim.scenario.maxLatency, maxRestartDelay: 5 * time.Second, paymentCount: 2, maxRowCount: 4, burstSize: 1,
+		maxLatency: sim.scenario.maxLatency, maxRelaunchDelay: 5 * time.Second, paymentCount: 2, maxRowCount: 4, burstSize: 1,
 	}
 	maxStake := pickElement(sim.random, 1, 3)
 	for range blackoutMemberCount + sim.random.IntN(3) {
@@ -66,7 +66,7 @@ func (sim *simulation) scheduleBlackout() {
 		sim.network.addFilter(powerReturnTime-blackoutTime, func(_, _ *node, _ protocol.Message) bool { return true })
 		for index, n := range nodes {
 			var stopDelay time.Duration
-			startDelay := powerReturnTime - blackoutTime + sim.drawDuration(sim.scenario.maxRestartDelay)
+			startDelay := powerReturnTime - blackoutTime + sim.drawDuration(sim.scenario.maxRelaunchDelay)
 			if isShutdown {
 				stopDelay = sim.drawDuration((powerReturnTime - blackoutTime) / 2)
 				startDelay = stopDelay + time.Second

@@ -97,7 +97,7 @@ func (sim *simulation) drawFaultDuration() time.Duration {
 
 func (sim *simulation) crashNode(target *node) bool {
 	target.stop(sim.random.IntN(4) > 0)
-	target.scheduleRestart()
+	target.scheduleRelaunch()
 	return true
 }
 
@@ -112,7 +112,7 @@ func (sim *simulation) crashAtDiskOperation(target *node) bool {
 func (sim *simulation) crashAllNodes(*node) bool {
 	for _, n := range sim.nodes {
 		n.stop(true)
-		n.scheduleRestart()
+		n.scheduleRelaunch()
 	}
 	return true
 }

@@ -181,10 +181,10 @@ func (n *node) stop(isPowerLoss bool) {
 	}
 }
 
-func (n *node) scheduleRestart() {
+func (n *node) scheduleRelaunch() {
 	var delay time.Duration
 	if n.simulation.healedAt == 0 {
-		delay = n.simulation.drawScaledDuration(n.simulation.scenario.maxRestartDelay)
+		delay = n.simulation.drawScaledDuration(n.simulation.scenario.maxRelaunchDelay)
 	}
 	n.simulation.scheduleAfter(delay, n.start)
 }
@@ -199,7 +199,7 @@ func (n *node) handleError(err error) {
 	n.simulation.writeTrace("%s fails: %v", n.name, err)
 	n.simulation.countEvent("process ended by a disk error")
 	n.stop(n.simulation.random.IntN(2) == 0)
-	n.scheduleRestart()
+	n.scheduleRelaunch()
 }
 
 // callReplica runs call now, or when a pause ends, or not at all if the process has ended by then.

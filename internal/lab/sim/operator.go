@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 )
 
@@ -37,12 +38,24 @@ func (sim *simulation) recoverHaltedChain() {
 		})
 	})
 	// Outside stalled runs, the only halt that needs operators is that of unchecked disks that an adversary does not answer.
-	hasAdversary := sim.scenario.sumStake(roster, func(v *validator) bool { return v.behaviors != 0 }) > 0
+	hasAdversary := sim.scenario.sumStake(sim.findLatestHonestRoster(), func(v *validator) bool { return v.behaviors != 0 }) > 0
 	sim.hasOperators = sim.hasOperators || sim.scenario.hasStalls || hasAdversary && slices.ContainsFunc(members, (*node).isUnchecked)
 	if sim.hasOperators && sim.now-max(sim.checker.lastBlockTime, sim.healedAt) >= operatorInterval && 3*votingStake <= 2*roster.TotalStake() {
 		sim.mayHalt = sim.mayHalt || sim.scenario.hasStalls
 		sim.approveEverywhere(members)
 	}
+}
+
+// findLatestHonestRoster returns the roster after the highest block that an honest node holds. It precedes the checker's
+// roster if only adversaries hold a roster change, and unchecked disks then still need the replies of removed members.
+func (sim *simulation) findLatestHonestRoster() *chain.Roster {
+	var height uint64
+	for _, n := range sim.nodes {
+		if n.adversary == nil {
+			height = max(height, n.getHeight())
+		}
+	}
+	return sim.checker.getSigningRoster(height + 1)
 }
 
 func (n *node) isStale() bool {

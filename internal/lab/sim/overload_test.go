@@ -4,11 +4,17 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/bilvana/mixledger/internal/lab/longtest"
 )
 
 // Overload runs are too rare for the first seeds to hold one of each kind.
 func TestBacklogDrainsAfterABurstAndAfterEachHalt(t *testing.T) {
-	remaining := map[time.Duration]bool{0: true, time.Minute: true, 5 * time.Minute: true, 15 * time.Minute: true}
+	t.Parallel()
+	remaining := map[time.Duration]bool{0: true, time.Minute: true}
+	if longtest.IsEnabled {
+		remaining[5*time.Minute], remaining[15*time.Minute] = true, true
+	}
 	for seed := uint64(0); len(remaining) > 0; seed++ {
 		s, err := generateScenario(rand.New(rand.NewPCG(seed, randomStream)), rand.New(rand.NewPCG(seed, incidentStream)))
 		if err != nil {

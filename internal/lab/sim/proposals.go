@@ -12,13 +12,17 @@ import (
 // In runs with an odd seed the planned roster changes go through proposals. Members then also withdraw approvals, replay
 // old motions, and change their addresses. The other runs sign each change outright, so that more changes meet the faults.
 
-const motionInterval = 2 * time.Second
+const (
+	motionInterval         = 2 * time.Second
+	eventUnplannedProposal = "proposals: motions that skip an unplanned one"
+)
 
 func (sim *simulation) usesProposals() bool {
 	return sim.result.Seed%2 == 1 && sim.options.script == nil && len(sim.scenario.changes) > 0
 }
 
-// submitMotions lets each member act on its own view of the next planned change.
+// submitMotions lets each member act on its own view of the next planned change. It approves no other proposal, such
+// as an executed change that a lagging member has opened again.
 func (sim *simulation) submitMotions() {
 	for _, n := range sim.nodes {
 		if n.replica == nil || n.commit.Directory == nil {
@@ -30,11 +34,15 @@ func (sim *simulation) submitMotions() {
 			continue
 		}
 		motion, isFaultPhase := chain.Motion{Validator: id, Height: n.getHeight(), Kind: chain.MotionOpen}, sim.healedAt == 0
-		if proposals := directory.Governance.Proposals; len(proposals) == 0 {
-			planned := sim.scenario.changes[changeCount]
+		planned, proposals := sim.scenario.changes[changeCount], directory.Governance.Proposals
+		index := slices.IndexFunc(proposals, func(open chain.OpenProposal) bool { return proposesChange(open, planned) })
+		if len(proposals) > 0 && index != 0 {
+			sim.countEvent(eventUnplannedProposal)
+		}
+		if index < 0 {
 			motion.Proposal = &chain.Proposal{Remove: planned.Remove, Add: planned.Upsert}
 		} else {
-			motion.Kind, motion.Number, motion.Hash = chain.MotionApprove, proposals[0].Number, proposals[0].Hash
+			motion.Kind, motion.Number, motion.Hash = chain.MotionApprove, proposals[index].Number, proposals[index].Hash
 			if isFaultPhase && sim.random.IntN(6) == 0 {
 				motion.Kind = chain.MotionWithdraw
 			}
@@ -50,6 +58,11 @@ func (sim *simulation) submitMotions() {
 		}
 		n.submitActions(actions)
 	}
+}
+
+// proposesChange reports whether open removes and adds the same members as change.
+func proposesChange(open chain.OpenProposal, change chain.RosterChange) bool {
+	return slices.Equal(open.Proposal.Remove, change.Remove) && slices.Equal(open.Proposal.Add, change.Upsert)
 }
 
 // signMove returns a change of the address of n's member id, or in half of the cases of another member's.
@@ -94,17 +107,40 @@ func (c *checker) checkActions(encoded []byte, next *chain.Roster) (isPlannedCha
 		}
 	case 1:
 		sim.countEvent("proposals: moves")
-		for id, member := range roster.Members {
-			if signers.Has(chain.ValidatorID(id)) {
-				member.Address = next.Members[id].Address
-			}
-			if member != next.Members[id] {
-				sim.reportViolation(ViolationProposal, "one signer of block %d changed more than its address", c.getHeight()+1)
-			}
+		if !isAuthorizedMove(roster, next, signers) {
+			sim.reportViolation(ViolationProposal, "one signer of block %d changed more than its address, or with a quorum more than one address", c.getHeight()+1)
 		}
 		return false
+	default:
+		if !hasQuorumStake(roster, signers) {
+			sim.reportViolation(ViolationProposal, "block %d changes the roster without the signatures of a quorum", c.getHeight()+1)
+		}
 	}
 	return true
+}
+
+// isAuthorizedMove reports whether next differs from roster in one member's address alone, and signers holds that
+// member or a quorum. A single member with more than two-thirds of the stake is a quorum.
+func isAuthorizedMove(roster, next *chain.Roster, signers chain.Bitmap) bool {
+	for id := range min(len(roster.Members), len(next.Members)) {
+		expected := slices.Clone(roster.Members)
+		expected[id].Address = next.Members[id].Address
+		if slices.Equal(expected, next.Members) {
+			return signers.Has(chain.ValidatorID(id)) || hasQuorumStake(roster, signers)
+		}
+	}
+	return false
+}
+
+// hasQuorumStake reports whether signers hold more than two-thirds of the stake. It is independent of Roster.IsQuorum.
+func hasQuorumStake(roster *chain.Roster, signers chain.Bitmap) bool {
+	var signedStake, totalStake uint64
+	for id, member := range roster.Members {
+		if totalStake += member.Stake; signers.Has(chain.ValidatorID(id)) {
+			signedStake += member.Stake
+		}
+	}
+	return 3*signedStake > 2*totalStake
 }
 
 func (c *checker) hasApprovedProposal(change chain.RosterChange) bool {
@@ -115,6 +151,6 @@ func (c *checker) hasApprovedProposal(change chain.RosterChange) bool {
 				approvedStake += member.Stake
 			}
 		}
-		return 3*approvedStake > 2*totalStake && slices.Equal(open.Proposal.Remove, change.Remove) && slices.Equal(open.Proposal.Add, change.Upsert)
+		return 3*approvedStake > 2*totalStake && proposesChange(open, change)
 	})
 }

@@ -16,7 +16,7 @@ const eventWipeAfterRestart = "incident: wipe after a restart block"
 func (sim *simulation) selectWipeAfterRestart() error {
 	s := &scenario{
 		incident: incidentWipeAfterRestart, allocation: sim.scenario.allocation, faultDuration: 100 * time.Second,
-		maxLatency: sim.scenario.maxLatency, maxRestartDelay: time.Second, paymentCount: 2, maxRowCount: 4, burstSize: 1,
+		maxLatency: sim.scenario.maxLatency, maxRelaunchDelay: time.Second, paymentCount: 2, maxRowCount: 4, burstSize: 1,
 	}
 	for range 3 { // Every quorum then needs the wiped validator, so the height stays open.
 		s.addValidator(1)

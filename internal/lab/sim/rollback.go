@@ -78,7 +78,7 @@ func (sim *simulation) replaceDisk(target *node, disk *vfs.Memory) bool {
 	previous := target.disk
 	target.disk, target.durableHeight, target.recoveryHeight, target.rollback = disk, 0, sim.checker.getHeight()+2, nil
 	target.hasReplacedDisk = true
-	target.scheduleRestart()
+	target.scheduleRelaunch()
 	sim.stopAdversaries(2)
 	sim.checkLossTolerance(previous)
 	return true
@@ -172,7 +172,7 @@ func (n *node) recordProbeReply(sender *node, reply *protocol.ProbeReply, witnes
 	if r == nil || r.hasApproved || sender.adversary != nil || reply.Nonce != r.nonce || n.hasDamagedDisk {
 		return
 	}
-	isLost := func(vote chain.Vote) bool { return !r.restored.Covers(vote) }
+	isLost := func(vote chain.Vote) bool { return !r.restored.Includes(vote) }
 	r.isWitnessed = r.isWitnessed || reply.Witness != nil && isLost(reply.Witness.Vote) ||
 		slices.ContainsFunc(witnessedVotes, isLost)
 }

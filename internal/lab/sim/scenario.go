@@ -39,11 +39,11 @@ type scenario struct {
 	// hasStalls selects the faults of stall.go, and operators who end a halt. Eager ones also approve at random times.
 	hasStalls, hasEagerOperators bool
 	// changeTime is when roster changes are first submitted.
-	changeTime      time.Duration
-	maxRestartDelay time.Duration
-	maxLatency      time.Duration
-	paymentCount    int
-	maxRowCount     int
+	changeTime       time.Duration
+	maxRelaunchDelay time.Duration
+	maxLatency       time.Duration
+	paymentCount     int
+	maxRowCount      int
 	// burstSize is the number of payments made at once. Bursts of long lists give blocks of several download chunks.
 	burstSize int
 	// hasLongHalt partitions the network three ways from a random time until the liveness phase.
@@ -61,14 +61,14 @@ func pickElement[T any](random *rand.Rand, elements ...T) T {
 
 func generateScenario(random, incidentRandom *rand.Rand) (*scenario, error) {
 	s := &scenario{
-		faultDuration:   time.Duration(20+random.IntN(80)) * time.Second,
-		allocation:      allocation[:defaultAccountCount],
-		faultCount:      1 + random.IntN(16),
-		maxLatency:      pickElement[time.Duration](random, 2, 40, 150) * time.Millisecond,
-		maxRestartDelay: 40 * time.Second,
-		burstSize:       1,
-		paymentCount:    2 + random.IntN(10),
-		maxRowCount:     pickElement(random, 4, 4, 300, 300, 2000),
+		faultDuration:    time.Duration(20+random.IntN(80)) * time.Second,
+		allocation:       allocation[:defaultAccountCount],
+		faultCount:       1 + random.IntN(16),
+		maxLatency:       pickElement[time.Duration](random, 2, 40, 150) * time.Millisecond,
+		maxRelaunchDelay: 40 * time.Second,
+		burstSize:        1,
+		paymentCount:     2 + random.IntN(10),
+		maxRowCount:      pickElement(random, 4, 4, 300, 300, 2000),
 	}
 	validatorCount := pickElement(random, 4, 4, 4, 4, 5, 6, 6, 7, 7, 10)
 	// The expensive variants are rare.
@@ -140,7 +140,7 @@ func (s *scenario) enableOverload(random *rand.Rand) {
 
 func (s *scenario) enableQuorumShifts(random *rand.Rand) {
 	s.hasQuorumShifts, s.faultDuration = true, time.Duration(100+random.IntN(200))*time.Second
-	s.faultCount, s.maxRowCount, s.maxRestartDelay = pickElement(random, 0, 0, 1, 4), 4, 10*time.Second
+	s.faultCount, s.maxRowCount, s.maxRelaunchDelay = pickElement(random, 0, 0, 1, 4), 4, 10*time.Second
 	s.stateLosses = pickElement(random, nil, []faultKind{faultCrash}, []faultKind{faultCrash, faultRestoreBackup},
 		[]faultKind{faultWipeDisk, faultRestoreBackup}, []faultKind{faultCrash, faultWipeDisk, faultRestoreBackup})
 }
@@ -149,7 +149,7 @@ func (s *scenario) enableStalls(random *rand.Rand) {
 	s.hasStalls, s.hasEagerOperators = true, random.IntN(2) == 0
 	s.faultDuration = time.Duration(30+random.IntN(150)) * time.Second
 	s.faultCount, s.maxRowCount = pickElement(random, 0, 0, 0, 2), 4
-	s.maxRestartDelay = pickElement(random, 100*time.Millisecond, 5*time.Second)
+	s.maxRelaunchDelay = pickElement(random, 100*time.Millisecond, 5*time.Second)
 	s.stateLosses = pickElement(random, []faultKind{faultCrash}, []faultKind{faultRestoreRecentBackup},
 		[]faultKind{faultWipeDisk}, []faultKind{faultCrash, faultRestoreRecentBackup},
 		[]faultKind{faultCrash, faultWipeDisk, faultRestoreBackup, faultRestoreRecentBackup, faultReturnDisk})

@@ -10,9 +10,11 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
+	"github.com/bilvana/mixledger/internal/lab/longtest"
 )
 
 func TestSeedsKeepEveryProperty(t *testing.T) {
+	t.Parallel()
 	const seedCount = 150
 	summary := RunSeeds(t.Context(), 0, seedCount, min(4, runtime.GOMAXPROCS(0)), Options{drawsNoIncident: true})
 	incidents := RunSeeds(t.Context(), 0, seedCount, min(4, runtime.GOMAXPROCS(0)), Options{needsIncident: true})
@@ -48,7 +50,8 @@ func TestSeedsKeepEveryProperty(t *testing.T) {
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
-	for seed := range uint64(15) {
+	t.Parallel()
+	for seed := range longtest.Choose[uint64](4, 15) {
 		first, second := Run(seed, Options{}), Run(seed, Options{Trace: io.Discard})
 		if first.Fingerprint == 0 || first.Fingerprint != second.Fingerprint {
 			t.Errorf("seed %d gave fingerprints %x and %x", seed, first.Fingerprint, second.Fingerprint)
@@ -58,6 +61,7 @@ func TestSeedReplaysExactly(t *testing.T) {
 
 // Three of four members lose their block logs and cannot fetch them for a while, as the removal of the fourth is due.
 func TestPendingRemovalLosesNoBlock(t *testing.T) {
+	t.Parallel()
 	result := Run(23579, Options{script: func(sim *simulation) {
 		s := &scenario{
 			allocation: sim.scenario.allocation, faultDuration: 150 * time.Second, changeTime: 40 * time.Second,
@@ -97,6 +101,7 @@ func TestPendingRemovalLosesNoBlock(t *testing.T) {
 
 // Clocks are set back, and a validator that the quorum needs restarts. Only the others then waive ascending slots.
 func TestPartialWaiverOfAscendingSlotsKeepsTheRecoveryDelay(t *testing.T) {
+	t.Parallel()
 	if result := Run(601186, Options{}); result.Violation != nil {
 		t.Fatal(result.Violation)
 	}
@@ -104,6 +109,7 @@ func TestPartialWaiverOfAscendingSlotsKeepsTheRecoveryDelay(t *testing.T) {
 
 // A validator completes the downloads of two snapshots at once.
 func TestTwoCompleteSnapshotsCauseNoRequestStorm(t *testing.T) {
+	t.Parallel()
 	if result := Run(74386, Options{}); result.Violation != nil {
 		t.Fatal(result.Violation)
 	}
@@ -111,6 +117,7 @@ func TestTwoCompleteSnapshotsCauseNoRequestStorm(t *testing.T) {
 
 // The mutation "restart releases without horizons" must fail on the same schedule.
 func TestRestartBlockDoesNotReleaseAValidatorThatVotedAfterIt(t *testing.T) {
+	t.Parallel()
 	wipeCount := 0
 	for seed := range uint64(20) {
 		result := Run(seed, Options{WipesAfterRestart: true})
@@ -125,7 +132,8 @@ func TestRestartBlockDoesNotReleaseAValidatorThatVotedAfterIt(t *testing.T) {
 }
 
 func TestBlackoutsResumeOrHaltOnBothSidesOfTheBoundary(t *testing.T) {
-	summary := RunSeeds(t.Context(), 0, 8, min(4, runtime.GOMAXPROCS(0)), Options{Blackouts: true})
+	t.Parallel()
+	summary := RunSeeds(t.Context(), 0, longtest.Choose[uint64](2, 8), min(4, runtime.GOMAXPROCS(0)), Options{Blackouts: true})
 	for _, failure := range summary.Failures {
 		t.Errorf("seed %d: %v", failure.Seed, failure.Violation)
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 // The rules of format 4 here refuse a payment that is no repeat, but may be another copy's form of an order that has executed.
-// journal/bug-copies-pay-twice.md has the design.
+// journal/bugs/copies-pay-twice.md has the design.
 
 func (e *executor) hasRowRecords() bool {
 	return e.summary.Format == chain.Format4 && e.contents.Kind == ledger.KindPayment

@@ -127,14 +127,14 @@ func TestDelayedRoleChangesAndFreezesReplayAcrossUpgrades(t *testing.T) {
 				protocol.Roles, protocol.RolesEpoch = &roles, protocol.RolesEpoch+1
 			}
 			f.setParent(slot, protocol)
-			restarted := *f
-			restarted.reloadSnapshot()
+			reloaded := *f
+			reloaded.reloadSnapshot()
 
 			withheld = rapid.Permutation(withheld).Draw(t, "order")
 			count := rapid.IntRange(0, min(len(withheld), 2)).Draw(t, "count")
 			execution := f.executeBatches(testMaxBodyBytes, f.checkTransactions(withheld[:count]...))
 			withheld = withheld[count:]
-			replayed, err := restarted.state.Replay(execution.Height, execution.Body)
+			replayed, err := reloaded.state.Replay(execution.Height, execution.Body)
 			requireNoError(t, err)
 			requireEqualExecutions(t, replayed, execution)
 

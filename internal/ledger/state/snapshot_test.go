@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/lab/longtest"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/codec"
 )
@@ -76,6 +77,9 @@ func TestEveryByteOfASnapshotIsCoveredByARoot(t *testing.T) {
 	}
 	for format := chain.Format1; format <= chain.Format4; format++ {
 		t.Run(fmt.Sprint("format ", format), func(t *testing.T) {
+			if format < chain.Format4 {
+				longtest.SkipUnlessEnabled(t)
+			}
 			t.Parallel()
 			f := newFormatFixture(t, format, 3, 100)
 			check(t, f)

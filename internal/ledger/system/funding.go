@@ -125,7 +125,7 @@ func (e *Editor) FundPayout(
 	}
 	rows.Name = contents.Revision.Name
 	isNew := !payout.IsApproved()
-	if e.hasUncoveredRepeat(contents, rows, log) {
+	if e.hasUnacknowledgedRepeat(contents, rows, log) {
 		return contents.RepeatOutcome(ledger.OutcomeRepeatsEarlier), transfer, refund
 	}
 	if isNew || payout.IsFunded() {
@@ -154,8 +154,8 @@ func (e *Editor) FundPayout(
 		payout.ApprovalNumber, payout.ApprovalSlot = uint64(e.next.OfficeLog.count)+1, e.getSlot()
 	}
 	if isNew && e.protocol.Format >= chain.Format4 {
-		isUncovered := func(id ledger.PayoutID) bool { return !e.next.Payouts[id].isCoveredByName(contents.KnownHeight) }
-		payout.approvalHeight, payout.repeatedIDs = e.height, slices.DeleteFunc(slices.Clone(contents.Revision.Repeats), isUncovered)
+		isUnacknowledged := func(id ledger.PayoutID) bool { return !e.next.Payouts[id].isAcknowledgedByName(contents.KnownHeight) }
+		payout.approvalHeight, payout.repeatedIDs = e.height, slices.DeleteFunc(slices.Clone(contents.Revision.Repeats), isUnacknowledged)
 	}
 	payout.Name = rows.Name
 	e.replaceApproval(payout, rows, contents)

@@ -15,8 +15,8 @@ import (
 )
 
 // A row that another payout also pays may be next week's or a mistake, and only the approvers can tell. So an approval
-// must cover every payout that it repeats. It covers the payouts that it names, and those that their first approvals
-// covered. See journal/bug-shared-rows.md.
+// must acknowledge every payout that it repeats. It acknowledges the payouts that it names, and those that their first approvals
+// acknowledged. See journal/bugs/shared-rows.md.
 
 // nameParts matches a name's letters, and its numbers without leading zeros. It uses no Unicode table, because those
 // differ between Go versions and every validator must get the same result.
@@ -211,7 +211,7 @@ func (p *Payout) listRowHeights(rows *Payout, height uint64) (heights []rowHeigh
 	return heights
 }
 
-// maxListedRecipients bounds Repeat.UncoveredRecipients.
+// maxListedRecipients bounds Repeat.UnacknowledgedRecipients.
 const maxListedRecipients = 20
 
 // Repeat describes a payout that an approval repeats.
@@ -220,12 +220,12 @@ type Repeat struct {
 	Name string          `json:"name"`
 	// LatestRowCount is the number of repeated rows that no later payout pays.
 	LatestRowCount int  `json:"latest_rows"`
-	IsCovered      bool `json:"covered"`
-	// NeedsName marks the payouts whose names, added to the approval's, would cover all the others.
+	IsAcknowledged bool `json:"covered"`
+	// NeedsName marks the payouts whose names, added to the approval's, would acknowledge all the others.
 	NeedsName bool `json:"needs_name"`
-	// UncoveredRecipients holds the first accounts of the UncoveredRowCount repeated rows that are not covered.
-	UncoveredRecipients []uint32 `json:"uncovered_accounts,omitempty"`
-	UncoveredRowCount   int      `json:"uncovered_rows,omitempty"`
+	// UnacknowledgedRecipients holds the first accounts of the UnacknowledgedRowCount repeated rows that are not acknowledged.
+	UnacknowledgedRecipients []uint32 `json:"uncovered_accounts,omitempty"`
+	UnacknowledgedRowCount   int      `json:"uncovered_rows,omitempty"`
 }
 
 // Acknowledgement is what the approvers of a payout sign about other payouts.
@@ -245,45 +245,45 @@ func (s *State) FindRepeats(id ledger.PayoutID, rows *Payout, signed Acknowledge
 	return s.findRepeats(id, rows, signed, log, true)
 }
 
-// findRepeats takes the rows that the payout with ownID is to have. Without includesCovered, it returns only the
-// latest payout that is not covered, and counts no rows.
-func (s *State) findRepeats(ownID ledger.PayoutID, rows *Payout, signed Acknowledgement, log []Record, includesCovered bool) (repeats []Repeat) {
+// findRepeats takes the rows that the payout with ownID is to have. Without includesAcknowledged, it returns only the
+// latest payout that is not acknowledged, and counts no rows.
+func (s *State) findRepeats(ownID ledger.PayoutID, rows *Payout, signed Acknowledgement, log []Record, includesAcknowledged bool) (repeats []Repeat) {
 	present, order := cmp.Or(s.Payouts[ownID], new(Payout)), s.newApprovalOrder(log)
-	covered, completed := newCoverage(order), newCoverage(order)
+	acknowledged, completed := newAcknowledgement(order), newAcknowledgement(order)
 	for _, id := range signed.Repeats {
 		if id != ownID {
-			covered.addNamed(id, signed.KnownHeight)
+			acknowledged.addNamed(id, signed.KnownHeight)
 		}
 	}
 	ids := slices.DeleteFunc(slices.Clone(order.latestFirst), func(id ledger.PayoutID) bool { return id == ownID })
 	isDeletedCopy := newDeletedCopyPredicate(rows, signed.digest)
 	var isCounted []bool
-	if includesCovered {
+	if includesAcknowledged {
 		isCounted = make([]bool, ledger.MaxAccounts)
 	}
 	for _, id := range ids {
 		other := s.Payouts[id]
-		if height, isCovered := covered.heights[id]; isCovered && !includesCovered && other.revisionHeight <= height {
+		if height, isAcknowledged := acknowledged.heights[id]; isAcknowledged && !includesAcknowledged && other.revisionHeight <= height {
 			continue
 		}
 		recipients := other.listRepeatedRecipients(present, rows)
-		if isDeletedCopy(other) && !covered.namesSuccessor(id, rows) {
+		if isDeletedCopy(other) && !acknowledged.namesSuccessor(id, rows) {
 			recipients = present.listAddedRecipients(rows)
 		}
 		if len(recipients) == 0 && (present.IsApproved() || !other.hasSimilarName(rows.Name)) {
 			continue
 		}
-		uncovered, isCovered := covered.listUncovered(id, recipients, rows)
-		repeat := Repeat{ID: id, Name: other.Name, IsCovered: isCovered, UncoveredRowCount: len(uncovered)}
-		repeat.UncoveredRecipients = slices.Clone(uncovered[:min(len(uncovered), maxListedRecipients)])
-		if !includesCovered && repeat.IsCovered {
+		unacknowledged, isAcknowledged := acknowledged.listUnacknowledged(id, recipients, rows)
+		repeat := Repeat{ID: id, Name: other.Name, IsAcknowledged: isAcknowledged, UnacknowledgedRowCount: len(unacknowledged)}
+		repeat.UnacknowledgedRecipients = slices.Clone(unacknowledged[:min(len(unacknowledged), maxListedRecipients)])
+		if !includesAcknowledged && repeat.IsAcknowledged {
 			continue
-		} else if !includesCovered {
+		} else if !includesAcknowledged {
 			return []Repeat{repeat}
 		}
-		_, isCompleted := completed.listUncovered(id, recipients, rows)
+		_, isCompleted := completed.listUnacknowledged(id, recipients, rows)
 		isCompleted = isCompleted || isDeletedCopy(other) && completed.namesSuccessor(id, rows)
-		if repeat.NeedsName = !isCovered && !isCompleted; repeat.NeedsName {
+		if repeat.NeedsName = !isAcknowledged && !isCompleted; repeat.NeedsName {
 			completed.addNamed(id, max(signed.KnownHeight, other.approvalHeight))
 		}
 		for _, recipient := range recipients {
@@ -296,8 +296,8 @@ func (s *State) findRepeats(ownID ledger.PayoutID, rows *Payout, signed Acknowle
 	return repeats
 }
 
-// hasUncoveredRepeat reports whether contents, which gives its payout rows, repeats a payout that it does not cover.
-func (e *Editor) hasUncoveredRepeat(contents *ledger.UnsignedTransaction, rows *Payout, log []Record) bool {
+// hasUnacknowledgedRepeat reports whether contents, which gives its payout rows, repeats a payout that it does not acknowledge.
+func (e *Editor) hasUnacknowledgedRepeat(contents *ledger.UnsignedTransaction, rows *Payout, log []Record) bool {
 	if e.protocol.Format < chain.Format4 {
 		return e.next.hasFormat3Repeat(contents, rows, log)
 	}

@@ -116,13 +116,13 @@ func (e *Editor) evictClosedRows(log []Record) {
 // covers lose their equal kept rows, since an approval that repeats such a row must cover it anyway. The earliest
 // payouts then lose all theirs, until the others are within the limit.
 func (e *Editor) keepPaidRows(evictedID ledger.PayoutID, order *approvalOrder) {
-	evicted, covered := e.next.Payouts[evictedID], newCoverage(order)
-	covered.addNamed(evictedID, 0)
+	evicted, acknowledged := e.next.Payouts[evictedID], newAcknowledgement(order)
+	acknowledged.addNamed(evictedID, 0)
 	isKeptAgain := func(row ledger.Output) bool {
 		return evicted.GetRow(row.Recipient) == PayoutRow{Amount: row.Amount, Paid: true}
 	}
 	isFormat4 := e.protocol.Format == chain.Format4
-	for id := range covered.heights {
+	for id := range acknowledged.heights {
 		rows, equalCount := e.next.Payouts[id].keptRows, 0
 		for row := range rows.listRows {
 			if isKeptAgain(row) {

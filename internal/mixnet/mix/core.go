@@ -43,7 +43,9 @@ type core struct {
 // inputs is what other goroutines tell the Mixer.
 type inputs struct {
 	state *ChainState
-	// recentProofs are those of the blocks before state's, oldest first. It is replaced, never modified.
+	// beacon is the proof for phones: that of state, or an exit's of the next block.
+	beacon *chain.BlockProof
+	// recentProofs are those of the blocks before beacon's, oldest first. It is replaced, never modified.
 	recentProofs []*chain.BlockProof
 	// executed is the header of the latest valid proposal, and answerExecuted uses the state after it.
 	executed       chain.Header

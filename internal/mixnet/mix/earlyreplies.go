@@ -26,7 +26,7 @@ func (e *entry) advanceEarlyReplies(now time.Time, batch *replyBatch) time.Time 
 	slot, permille := uint64(batch.label.Slot), e.getParameters().BlockInterval/1000
 	replyTime := e.computeUplinkTime(message.ReplySize + frameOverhead)
 	switch isRelaying := e.config.IsRelayingToQuorum; {
-	case batch.hasEarlyReplies || e.state.Proof.Header.Slot >= slot,
+	case batch.hasEarlyReplies || e.beacon.Header.Slot >= slot,
 		replyTime*time.Duration(e.getSlotState(slot).batchedCount) < minEarlyLoadPermille*permille,
 		replyTime*time.Duration(len(batch.circuits)) > maxEarlyBatchPermille*permille,
 		e.batcher.listPending(batch).Count() > 0:

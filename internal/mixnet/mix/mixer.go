@@ -17,7 +17,6 @@
 package mix
 
 import (
-	"slices"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/gridtimer"
@@ -151,10 +150,7 @@ func (m *Mixer) updateInputs(update func(*inputs)) {
 func (m *Mixer) SetChainState(state *ChainState) {
 	limits := computeQuotas(state.Directory, m.config.UplinkBitsPerSecond)
 	m.updateInputs(func(latest *inputs) {
-		if latest.state != nil && latest.state.Proof.Header.Height < state.Proof.Header.Height {
-			recent := latest.recentProofs[max(len(latest.recentProofs)+1-message.RecentHeaderCount, 0):]
-			latest.recentProofs = append(slices.Clip(recent), new(latest.state.Proof))
-		}
+		latest.advanceBeacon(new(state.Proof)) // A pointer into state would retain its keys.
 		latest.state, m.quotas = state, limits
 	})
 }
@@ -194,6 +190,8 @@ func (m *Mixer) HandleMessage(from chain.ValidatorID, data []byte) {
 		go m.certifiers[content.Phase].collectStatement(from, content.Certificate)
 	case suspicion.Request:
 		go m.certifiers[content.Phase].sendStatement(from, content)
+	case message.Proof:
+		m.handleProof(from, &content.BlockProof)
 	default:
 		m.enqueue(arrival{at: time.Now(), from: from, content: content})
 	}
@@ -220,6 +218,7 @@ func (m *Mixer) advance(now time.Time) time.Time {
 	m.markReplacedMembers()
 	m.retainRoles(previous)
 	m.applyLayerChange()
+	m.exit.forwardProof(now, previous)
 	m.dispatchArrivals(now, arrivals)
 	m.entry.announceResumption(now)
 	for _, step := range [...]func(time.Time) time.Time{

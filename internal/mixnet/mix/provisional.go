@@ -31,10 +31,10 @@ type provisionalRelease struct {
 	isSent bool
 	// isOutdated means that a reply has arrived since then.
 	isOutdated bool
-	// senders holds the middles whose provisional bundles an entry has. halfCoveredAt is when half of the middles had
+	// senders holds the middles whose provisional bundles an entry has. halfReceivedAt is when half of the middles had
 	// sent either kind of bundle.
-	senders       chain.Bitmap
-	halfCoveredAt time.Time
+	senders        chain.Bitmap
+	halfReceivedAt time.Time
 }
 
 // provisionalBudget limits the slots in which an entry sends its phones two frames.
@@ -110,22 +110,22 @@ func (e *entry) advanceProvisional(now time.Time, batch *replyBatch) time.Time {
 		return time.Time{}
 	}
 	release, dueAt := &batch.provisional, e.getEarliestRelease(uint64(batch.label.Slot))
-	uncoveredCount := e.batcher.listPending(batch).Subtract(release.senders).Count()
-	coveredCount := batch.complete.Union(release.senders).Intersect(batch.expected).Count()
-	if release.halfCoveredAt.IsZero() {
-		if coveredCount == 0 || coveredCount < uncoveredCount {
+	missingCount := e.batcher.listPending(batch).Subtract(release.senders).Count()
+	receivedCount := batch.complete.Union(release.senders).Intersect(batch.expected).Count()
+	if release.halfReceivedAt.IsZero() {
+		if receivedCount == 0 || receivedCount < missingCount {
 			return time.Time{}
 		}
-		release.halfCoveredAt = now
+		release.halfReceivedAt = now
 	}
-	if uncoveredCount > 0 {
-		dueAt = gridtimer.Latest(dueAt, release.halfCoveredAt.Add(e.getParameters().ReplyDrain*entryProvisionalPercent/100))
+	if missingCount > 0 {
+		dueAt = gridtimer.Latest(dueAt, release.halfReceivedAt.Add(e.getParameters().ReplyDrain*entryProvisionalPercent/100))
 	}
 	if now.Before(dueAt) {
 		return dueAt
 	}
 	// Without the slot's block, no phone could verify its reply.
-	hasBlock := e.state.Proof.Header.Slot >= uint64(batch.label.Slot)
+	hasBlock := e.beacon.Header.Slot >= uint64(batch.label.Slot)
 	if !hasBlock || !e.provisionalBudget.allowSlot(now, batch.label.Slot, e.getParameters().BlockInterval) {
 		return time.Time{}
 	}

@@ -31,6 +31,7 @@ const (
 	dropLateGuardAnswers  dropReason = "late_guard_answers"
 	dropLatePacket        dropReason = "late_packet"
 	dropUnknownCircuit    dropReason = "unknown_circuit"
+	dropInvalidProof      dropReason = "invalid_proof"
 	dropExitFull          dropReason = "exit_full"
 	dropDownlinkFull      dropReason = "downlink_full"
 )
@@ -54,6 +55,8 @@ type Statistics struct {
 	DeferredPackets uint64    `json:"deferred_packets"`
 	// EarlyBatches counts the cohorts whose replies left this entry before their block was committed.
 	EarlyBatches uint64 `json:"early_batches"`
+	// ForwardedBeacons counts the slots whose frames this entry began with an exit's proof, before its own commit.
+	ForwardedBeacons uint64 `json:"forwarded_beacons"`
 	// Droppers are the next hops that this mix reports, since they lose its probes.
 	Droppers []chain.ValidatorID `json:"bypassed_mixes,omitempty"`
 	// ReportedLinks counts the additions to Droppers.

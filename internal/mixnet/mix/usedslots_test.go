@@ -12,7 +12,7 @@ import (
 )
 
 func TestStepBackOfNetworkTimeAdmitsNoReplay(t *testing.T) {
-	for _, restarts := range []bool{false, true} {
+	for _, relaunches := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			network := startNetwork(t, 3, chain.SchedulePoisson, nil)
 			network.keepsUsedSlots = true
@@ -22,7 +22,7 @@ func TestStepBackOfNetworkTimeAdmitsNoReplay(t *testing.T) {
 			recorded := listSent[message.Packet](network, entryID)[0].data
 			network.advanceTo(200 * time.Second)
 			network.getMixer(middleID).config.Clock.SetOffset(-195 * time.Second)
-			if restarts {
+			if relaunches {
 				network.startMixer(middleID)
 			}
 			network.advanceTo(216 * time.Second)
@@ -30,7 +30,7 @@ func TestStepBackOfNetworkTimeAdmitsNoReplay(t *testing.T) {
 			time.Sleep(time.Second)
 			network.expectDrops(middleID, dropSlotRepeated, 1)
 			if count := len(listSent[message.Packet](network, middleID)); count != 1 {
-				t.Fatalf("the middle forwarded the packet %d times, with restarts = %v", count, restarts)
+				t.Fatalf("the middle forwarded the packet %d times, with restarts = %v", count, relaunches)
 			}
 		})
 	}

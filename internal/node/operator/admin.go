@@ -25,10 +25,10 @@ type Admin struct {
 	Client *http.Client
 	// AttestsDisk makes ApproveRestart state that the data directory holds every vote of its key. That resumes a chain
 	// whose peers cannot confirm it. It is off by default, since a false statement can revert blocks. See
-	// journal/bug-restored-disks-fork.md.
+	// journal/bugs/restored-disks-fork.md.
 	AttestsDisk bool
 	// AbandonsOtherChain makes ApproveRestart count a lost disk as intact. It is off by default, since it reverts the
-	// blocks that only lost disks knew. See journal/bug-fork-continues.md.
+	// blocks that only lost disks knew. See journal/bugs/fork-continues.md.
 	AbandonsOtherChain bool
 	directory, address string
 }

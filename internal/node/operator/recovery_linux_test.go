@@ -13,7 +13,7 @@ import (
 )
 
 func TestRestoredFilesOfAllValidatorsCertifyNothingWithoutTheirOperators(t *testing.T) {
-	inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+	inprocess.RunOnDisk(t, 3, func(t *testing.T, n *inprocess.Network) {
 		n.WaitForStatus(0, "a block", func(status node.Status) bool { return status.Height > 0 })
 		time.Sleep(time.Second)
 		height := n.GetStatus(0).Height
@@ -42,7 +42,7 @@ func TestRestoredFilesOfAllValidatorsCertifyNothingWithoutTheirOperators(t *test
 }
 
 func TestRemovedValidatorLearnsOfItsRemovalAndWaitsForTheHandover(t *testing.T) {
-	inprocess.Run(t, 4, func(t *testing.T, n *inprocess.Network) {
+	inprocess.RunOnDisk(t, 4, func(t *testing.T, n *inprocess.Network) {
 		n.SetIsolated(3, true)
 		n.ChangeRoster(chain.Proposal{Remove: []string{n.Genesis.Members[3].Name}, SkipsHistoryCheck: true}, 0, 1, 2)
 		n.SetIsolated(3, false)
@@ -63,7 +63,7 @@ func TestRemovedValidatorLearnsOfItsRemovalAndWaitsForTheHandover(t *testing.T) 
 }
 
 func TestStatusOfAValidatorWithOtherKeysIsRefused(t *testing.T) {
-	inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
+	inprocess.RunOnDisk(t, 3, func(t *testing.T, n *inprocess.Network) {
 		directory := t.TempDir()
 		_, err := node.InitDirectory(directory, node.InitOptions{Name: "new", Address: "127.0.0.1:1", Stake: 1})
 		n.RequireNoError(err)

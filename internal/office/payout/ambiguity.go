@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"github.com/bilvana/mixledger/internal/ledger/amount"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 	"github.com/bilvana/mixledger/internal/office/sheet"
 )
 
@@ -54,7 +55,9 @@ type markFinder struct {
 var referenceHeader = regexp.MustCompile(`^(household|reference)( ?(id|no\.?|number|#|ref\.?|reference))?$`)
 
 // IsReferenceHeader reports whether a column with this name identifies households.
-func IsReferenceHeader(name string) bool { return referenceHeader.MatchString(normalizeName(name)) }
+func IsReferenceHeader(name string) bool {
+	return referenceHeader.MatchString(identifier.NormalizeName(name))
+}
 
 // NormalizeReference returns the form in which references are compared.
 func NormalizeReference(text string) string { return strings.ToUpper(amount.NormalizeDigits(text)) }

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/bilvana/mixledger/internal/ledger/amount"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 	"github.com/bilvana/mixledger/internal/office/sheet"
 )
 
@@ -37,7 +38,7 @@ func newUnitFinder(layout *layout, options Options) unitFinder {
 		return finder
 	}
 	for index, name := range layout.names {
-		if currencyHeader.MatchString(normalizeName(name)) {
+		if currencyHeader.MatchString(identifier.NormalizeName(name)) {
 			finder.columns = append(finder.columns, index)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"unicode"
 
 	"github.com/bilvana/mixledger/internal/ledger/amount"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 	"github.com/bilvana/mixledger/internal/office/sheet"
 )
 
@@ -46,7 +47,7 @@ func (r *listReader) collectTrailingRow(row sheet.Row, isPayment bool) {
 func hasAccount(cell sheet.Cell) bool {
 	words := strings.FieldsFunc(cell.Value[:min(len(cell.Value), maxCellSize)], func(character rune) bool { return !unicode.IsDigit(character) })
 	return slices.ContainsFunc(words, func(word string) bool {
-		_, err := ParseAccount(word)
+		_, err := identifier.ParseAccount(word)
 		return err == nil
 	})
 }

@@ -7,9 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/text/unicode/norm"
-
-	"github.com/bilvana/mixledger/internal/ledger/amount"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 	"github.com/bilvana/mixledger/internal/office/sheet"
 )
 
@@ -38,12 +36,6 @@ type ChoiceError struct {
 
 func (e *ChoiceError) Error() string { return e.Message }
 
-func normalizeName(name string) string {
-	return strings.Join(strings.FieldsFunc(strings.ToLower(norm.NFKC.String(amount.NormalizeDigits(name))), func(character rune) bool {
-		return strings.ContainsRune(" _-:*", character)
-	}), " ")
-}
-
 // listNames returns the cells of a row that may be a header. A cell that is too long for a name becomes empty.
 func listNames(row sheet.Row) []string {
 	names := make([]string, len(row.Cells))
@@ -60,13 +52,13 @@ var qualifiedName = regexp.MustCompile(`^(.*)@([A-Za-z]{1,3})$`)
 
 // findColumns returns the indexes of the names that equal selector, ignoring case and spacing.
 func findColumns(names []string, selector string) (indexes []int) {
-	expected, qualified := normalizeName(selector), qualifiedName.FindStringSubmatch(selector)
+	expected, qualified := identifier.NormalizeName(selector), qualifiedName.FindStringSubmatch(selector)
 	for index, name := range names {
 		if name == "" {
 			continue
 		}
-		name = normalizeName(name)
-		if name == expected || qualified != nil && strings.EqualFold(qualified[2], sheet.FormatColumn(index)) && name == normalizeName(qualified[1]) {
+		name = identifier.NormalizeName(name)
+		if name == expected || qualified != nil && strings.EqualFold(qualified[2], sheet.FormatColumn(index)) && name == identifier.NormalizeName(qualified[1]) {
 			indexes = append(indexes, index)
 		}
 	}
@@ -92,7 +84,7 @@ func (r *listReader) listAlternativeAmountColumns() (indexes []int) {
 			continue
 		}
 		units := r.options.listHeaderUnits(name)
-		isAmount := strings.HasPrefix(normalizeName(name), "amount") && (len(units) == 0 || currency.Code == "")
+		isAmount := strings.HasPrefix(identifier.NormalizeName(name), "amount") && (len(units) == 0 || currency.Code == "")
 		if isAmount || len(r.units.headerUnits) == 0 && slices.ContainsFunc(units, currency.HasUnit) {
 			indexes = append(indexes, index)
 		}
@@ -123,7 +115,7 @@ func (o Options) findMappedColumns(names []string, selector string) []int {
 		return indexes
 	}
 	for index, name := range names {
-		isAccount := selector == "account" && accountHeader.MatchString(normalizeName(name))
+		isAccount := selector == "account" && accountHeader.MatchString(identifier.NormalizeName(name))
 		if isAccount || selector == "amount" && o.isAmountHeader(name) {
 			indexes = append(indexes, index)
 		}

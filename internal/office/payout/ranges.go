@@ -26,10 +26,10 @@ func (r *listReader) checkComments() error {
 func (r *listReader) checkMergedRanges() {
 	for _, merged := range r.layout.table.ListMergedRanges() {
 		const message = "account or amount is hidden by a merged cell; delete the row, or unmerge the cells to pay it"
-		if covered := r.findCoveredRecord(merged, r.layout.account); !isBlank(covered.account) {
-			r.addProblem(covered.number, message)
-		} else if covered := r.findCoveredRecord(merged, r.layout.amount); !isBlank(covered.amount) {
-			r.addProblem(covered.number, message)
+		if record := r.findMergedRecord(merged, r.layout.account); !isBlank(record.account) {
+			r.addProblem(record.number, message)
+		} else if record := r.findMergedRecord(merged, r.layout.amount); !isBlank(record.amount) {
+			r.addProblem(record.number, message)
 		}
 	}
 }
@@ -44,9 +44,9 @@ func (r *listReader) checkConditionalFormats() {
 	}
 }
 
-// findCoveredRecord returns the first record whose cell in column is hidden by merged, or the zero record. Later ones
+// findMergedRecord returns the first record whose cell in column is hidden by merged, or the zero record. Later ones
 // need no check: if that cell is blank, the record is refused or belongs to the footer.
-func (r *listReader) findCoveredRecord(merged sheet.Range, column int) record {
+func (r *listReader) findMergedRecord(merged sheet.Range, column int) record {
 	firstRow := merged.FirstRow
 	if column == merged.FirstColumn {
 		firstRow++

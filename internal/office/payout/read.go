@@ -12,6 +12,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/amount"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 	"github.com/bilvana/mixledger/internal/office/sheet"
 )
 
@@ -88,36 +89,6 @@ func ReadList(data []byte, options Options) (*List, error) {
 	return &list, nil
 }
 
-// groupedDigits matches a whole number with thousands separators.
-var groupedDigits = regexp.MustCompile(`^\d{1,3}([.,'٬ ]\d{3})+$`)
-
-func removeGrouping(digits string) string {
-	if amount.IsDigits(digits) || !groupedDigits.MatchString(digits) {
-		return digits
-	}
-	return strings.NewReplacer(",", "", ".", "", "'", "", "٬", "", " ", "").Replace(digits)
-}
-
-// ParseAccount reads an account number typed in any script.
-func ParseAccount(text string) (uint32, error) {
-	// A leading apostrophe marks text in a spreadsheet, and ".0" comes from an export that treats the column as numbers.
-	digits := strings.TrimPrefix(amount.NormalizeDigits(text), "'")
-	if index := strings.LastIndexAny(digits, ".,"); index >= 0 && slices.Contains([]string{"0", "00"}, digits[index+1:]) {
-		digits = digits[:index]
-	}
-	if digits == "" {
-		return 0, errors.New("account is empty")
-	}
-	if strings.Contains(digits, "E+") {
-		return 0, fmt.Errorf("account %q is in scientific notation, which may have lost digits; format the column as text", digits)
-	}
-	account, err := ledger.ParseAccount(removeGrouping(digits))
-	if err != nil {
-		return 0, fmt.Errorf("%q: %w", strings.TrimSpace(text), err)
-	}
-	return account, nil
-}
-
 func (r *listReader) addProblem(row int, format string, arguments ...any) {
 	r.Problems = append(r.Problems, Problem{Row: row, Message: fmt.Sprintf(format, arguments...)})
 }
@@ -147,7 +118,7 @@ func hasQuotedPayment(row sheet.Row, delimiter rune) bool {
 				if len(field) > maxCellSize || !mayBeAmount(sheet.Cell{Value: field}) {
 					continue
 				}
-				if _, err := ParseAccount(field); err == nil {
+				if _, err := identifier.ParseAccount(field); err == nil {
 					accountCount++
 				}
 				numberCount++
@@ -259,7 +230,7 @@ var misdecodedWord = regexp.MustCompile(`(^|[ -@_])[^ -~]{2,}($|[ -@_])|[\x{80}-
 
 func (r *listReader) parseRecord(current record) {
 	problemCount := len(r.Problems)
-	account, err := ParseAccount(current.account.Value)
+	account, err := identifier.ParseAccount(current.account.Value)
 	firstRow, isDuplicate := r.firstRows[account]
 	switch {
 	case current.account.Kind == sheet.Invalid:

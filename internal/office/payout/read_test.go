@@ -14,6 +14,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/amount"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 )
 
 var testOptions = Options{Currency: amount.Currency{Code: "XTS", Decimals: 2}}
@@ -195,7 +196,7 @@ func TestIdentifiersIgnoreOrderAndSpelling(t *testing.T) {
 	if digest != ComputeDigest([]ledger.Output{second, first}) || digest == ComputeDigest([]ledger.Output{first, {Recipient: 2, Amount: 7}}) {
 		t.Error("digest depends on the row order, or not on the amounts")
 	}
-	if DeriveID("2027-w02") != DeriveID(" 2027 W02") || DeriveID("2027-w02") == DeriveID("2027-w03") {
+	if identifier.DerivePayoutID("2027-w02") != identifier.DerivePayoutID(" 2027 W02") || identifier.DerivePayoutID("2027-w02") == identifier.DerivePayoutID("2027-w03") {
 		t.Error("payout id depends on spacing or case, or not on the name")
 	}
 }

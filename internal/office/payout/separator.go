@@ -9,6 +9,7 @@ import (
 	"unicode"
 
 	"github.com/bilvana/mixledger/internal/ledger/amount"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 	"github.com/bilvana/mixledger/internal/office/sheet"
 )
 
@@ -101,7 +102,7 @@ func (r *listReader) checkCommas() {
 		// One row is no evidence for its own reading. Another shows the column by an empty cell, or by a further digit.
 		const minCountRowCount = 3
 		hasOtherRow := evidence.digitRowCount > 0 && evidence.hasBlank || evidence.digitRowCount > 1 && evidence.rowCount >= minCountRowCount
-		isCount := hasOtherRow && countHeader.MatchString(normalizeName(r.layout.names[next]))
+		isCount := hasOtherRow && countHeader.MatchString(identifier.NormalizeName(r.layout.names[next]))
 		if isNumbering || isCount || evidence.hasNumber && !evidence.hasBlank {
 			r.needsTotal = true
 			r.addNotice("the comma after the amount is read as the start of the column %q, and not as a decimal comma, first in row %d",

@@ -11,6 +11,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/amount"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 )
 
 var (
@@ -29,7 +30,7 @@ type Statement struct {
 
 // ParseStatement reads a typed row count, and a typed total with the code of currency, such as "225.50 USD".
 func ParseStatement(currency amount.Currency, rowCount, total string) (statement Statement, err error) {
-	if statement.RowCount, err = strconv.Atoi(removeGrouping(amount.NormalizeDigits(rowCount))); err != nil || statement.RowCount < 1 {
+	if statement.RowCount, err = strconv.Atoi(identifier.RemoveGrouping(amount.NormalizeDigits(rowCount))); err != nil || statement.RowCount < 1 {
 		return Statement{}, fmt.Errorf("the stated row count is %q, expected a positive whole number", rowCount)
 	}
 	statement.Total, err = parseStatedTotal(currency, total)

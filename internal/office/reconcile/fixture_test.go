@@ -9,6 +9,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 	"github.com/bilvana/mixledger/internal/office"
 	"github.com/bilvana/mixledger/internal/office/payout"
 )
@@ -36,7 +37,7 @@ func TestReleasedPayoutsAndProposalsOpen(t *testing.T) {
 			requireNoError(t, errors.Join(supplyError, accountError, reportError, account.Write(&text), report.WriteCSV(&text)))
 			requireOnce(t, text.String(), ",payout,"+source+",#3,50.00,confirmed,", "\n,#3,50.00,,paid,", "\n,#2,20.00,,payable,")
 
-			protocol, id := &chain.Protocol{Format: chain.Format3}, payout.DeriveID("open")
+			protocol, id := &chain.Protocol{Format: chain.Format3}, identifier.DerivePayoutID("open")
 			editor, paid := a.Last.State.GetSystem().NewEditor(protocol, 1, 0), ledger.Output{Recipient: 3, Amount: 5000}
 			outcomes := [...]ledger.Outcome{
 				editor.CheckPayoutRow(id, 1, paid), editor.CheckPayoutRow(id, 1, ledger.Output{Recipient: 2, Amount: 2000}),

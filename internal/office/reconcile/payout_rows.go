@@ -9,6 +9,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 	"github.com/bilvana/mixledger/internal/ledger/system"
 	"github.com/bilvana/mixledger/internal/office/payout"
 )
@@ -131,9 +132,9 @@ func (a *Archive) isClosed(id ledger.PayoutID, height uint64) bool {
 // the file lacks, earlier reversals, and payments outside the payout follow the file's rows, so the report covers all
 // the money that moved.
 func (a *Archive) BuildPayoutReport(name string, list *payout.List, lastHeight uint64) (payout.Report, error) {
-	id, format1ID := payout.DeriveID(name), payout.DeriveID(payout.ConvertFormat1Name(name))
+	id, format1ID := identifier.DerivePayoutID(name), identifier.DerivePayoutID(identifier.ConvertFormat1Name(name))
 	histories, err := a.readPayoutHistories(func(other ledger.PayoutID) bool { return other == id || other == format1ID })
-	id = payout.DeriveID(payout.ResolveName(name, func(other ledger.PayoutID) bool { return histories[other].findApprovers(lastHeight) != "" }))
+	id = identifier.DerivePayoutID(payout.ResolveName(name, func(other ledger.PayoutID) bool { return histories[other].findApprovers(lastHeight) != "" }))
 	history := histories[id]
 	if err != nil || history.findApprovers(lastHeight) == "" {
 		return payout.Report{}, cmp.Or(err, fmt.Errorf("%s has no payout %q up to height %d; check the name, or export the chain again", a.path, name, lastHeight))

@@ -10,8 +10,8 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 	"github.com/bilvana/mixledger/internal/ledger/system"
-	"github.com/bilvana/mixledger/internal/office/payout"
 )
 
 func formatKeys(keys []chain.Key) string {
@@ -59,7 +59,7 @@ func (h *payoutHistory) addTransaction(executed transaction) {
 		return
 	}
 	if revision := executed.Revision; revision != nil {
-		if payout.DeriveID(revision.Name) == executed.Payout {
+		if identifier.DerivePayoutID(revision.Name) == executed.Payout {
 			h.name = revision.Name
 		}
 		if h.executedCounts[executed.Salt]++; h.executedCounts[executed.Salt] < revision.TransactionCount {

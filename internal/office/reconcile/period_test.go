@@ -44,8 +44,8 @@ func TestPeriodThatEndsAfterTheFileIsRefused(t *testing.T) {
 		network.AdvanceBlocks(4)
 		exportChain(t, network, path)
 		requireNoError(t, UseArchive(t.Context(), network.Genesis, path, func(a *Archive) error {
-			for slot, isCovered := range map[uint64]bool{4: true, 5: false} {
-				if _, err := a.FindPeriod(Bounds{End: network.Genesis.GetSlotStart(slot).Add(1)}); (err == nil) != isCovered {
+			for slot, isIncluded := range map[uint64]bool{4: true, 5: false} {
+				if _, err := a.FindPeriod(Bounds{End: network.Genesis.GetSlotStart(slot).Add(1)}); (err == nil) != isIncluded {
 					t.Errorf("a period that includes slot %d gave the error %v", slot, err)
 				}
 			}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 	"github.com/bilvana/mixledger/internal/ledger/system"
 	"github.com/bilvana/mixledger/internal/office/api/apitest"
 	"github.com/bilvana/mixledger/internal/office/payout"
@@ -84,7 +85,7 @@ func (c *randomChain) submitRevision(contents ledger.UnsignedTransaction, name s
 func (c *randomChain) submitRandom() {
 	name := randomPayoutNames[c.IntN(len(randomPayoutNames))]
 	contents := ledger.UnsignedTransaction{
-		Account: c.Uint32N(randomAccountCount), Payout: payout.DeriveID(name), Outputs: c.drawRows(),
+		Account: c.Uint32N(randomAccountCount), Payout: identifier.DerivePayoutID(name), Outputs: c.drawRows(),
 		Payers: []uint32{0, 1 + c.Uint32N(2)},
 	}
 	for index := range contents.Salt {
@@ -189,7 +190,7 @@ func checkReports(t *testing.T, a *Archive, states []recordedState) {
 			t.Errorf("the balances at height %d are %v, expected %v", period.LastHeight, sheet.accounts, state.balances)
 		}
 		for _, name := range randomPayoutNames {
-			checkPayoutReport(t, a, name, state.payouts[payout.DeriveID(name)], period.LastHeight)
+			checkPayoutReport(t, a, name, state.payouts[identifier.DerivePayoutID(name)], period.LastHeight)
 		}
 	}
 	for account := range uint32(randomAccountCount) {

@@ -17,9 +17,9 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 	"github.com/bilvana/mixledger/internal/office/api"
 	"github.com/bilvana/mixledger/internal/office/api/apitest"
-	"github.com/bilvana/mixledger/internal/office/payout"
 	"github.com/bilvana/mixledger/internal/storage/store"
 )
 
@@ -45,7 +45,7 @@ func buildChain(t *testing.T) (network *apitest.Network, path string, data []byt
 	network = apitest.StartInFormat(t, 6, chain.Format4)
 	member, signer := apitest.NewMember(3)
 	network.ChangeRoster(chain.RosterChange{Upsert: []chain.Member{member}}, signer)
-	id := payout.DeriveID("week")
+	id := identifier.DerivePayoutID("week")
 	rows := []ledger.Output{{Recipient: 1, Amount: 100}, {Recipient: 2, Amount: 200}, {Recipient: 3, Amount: 300}, {Recipient: 4, Amount: 400}}
 	network.Execute(ledger.UnsignedTransaction{Kind: ledger.KindIssue, Outputs: []ledger.Output{{Amount: 5000}}}, "approver-1", "approver-2")
 	network.Execute(ledger.UnsignedTransaction{Kind: ledger.KindApprovePayout, Payout: id, Payers: []uint32{0}, Outputs: rows}, "approver-1", "approver-2")
@@ -106,8 +106,8 @@ func TestReportsSeeOnlyCertifiedBlocks(t *testing.T) {
 				headers, err := listHeaders()
 				data[offset] ^= 1
 				// The first block changes the roster, so its certificate is the only one that the old roster can check.
-				isCovered := offset != start+20 && index > 0 && index < len(blocks)-1
-				if (err == nil) != isCovered || !slices.Equal(headers, expected[:len(headers)]) || !isCovered && len(headers) != index+1 {
+				isIncluded := offset != start+20 && index > 0 && index < len(blocks)-1
+				if (err == nil) != isIncluded || !slices.Equal(headers, expected[:len(headers)]) || !isIncluded && len(headers) != index+1 {
 					t.Errorf("a flipped bit at offset %d of proof %d gave %d headers and error %v", offset-start, index+1, len(headers), err)
 				}
 			}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 	"github.com/bilvana/mixledger/internal/ledger/system"
 	"github.com/bilvana/mixledger/internal/office/api/apitest"
 	"github.com/bilvana/mixledger/internal/office/payout"
@@ -84,7 +85,7 @@ func TestReports(t *testing.T) {
 func TestRejectedRowOfAClosedPayoutIsUnpaid(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, path, _ := buildChain(t)
-		network.Execute(ledger.UnsignedTransaction{Kind: ledger.KindClosePayout, Payout: payout.DeriveID("week")}, "approver-1", "approver-2")
+		network.Execute(ledger.UnsignedTransaction{Kind: ledger.KindClosePayout, Payout: identifier.DerivePayoutID("week")}, "approver-1", "approver-2")
 		exportChain(t, network, path)
 		for lastHeight, status := range map[uint64]string{6: "rejected", 7: "unpaid"} {
 			text, _ := writeReports(t, network.Genesis, path, Bounds{LastHeight: lastHeight}, sampleList)
@@ -126,7 +127,7 @@ func evictClosedRows(t *testing.T, network *apitest.Network) {
 func TestReportsFollowCorrectionsReversalsAndPaymentsOutsideThePayout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, path, _ := buildChain(t)
-		id := payout.DeriveID("week")
+		id := identifier.DerivePayoutID("week")
 		approve := func(contents ledger.UnsignedTransaction) {
 			contents.Payout, contents.ExpirySlot = id, 1000
 			network.Execute(contents, "approver-1", "approver-2")
@@ -155,7 +156,7 @@ func TestReportsFollowCorrectionsReversalsAndPaymentsOutsideThePayout(t *testing
 
 func TestReportsAccountForTheMoneyInAPayout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network, id := apitest.Start(t, 6), payout.DeriveID("week")
+		network, id := apitest.Start(t, 6), identifier.DerivePayoutID("week")
 		approve := func(base chain.Hash, rows ...ledger.Output) chain.Hash {
 			revision := &ledger.Revision{Name: "week", Base: base, TransactionCount: 1}
 			revision.Digest = system.ComputeApprovalDigest([]uint32{5}, rows)

@@ -133,7 +133,7 @@ func (s *Service) maintainSegment(
 	if !state.isWhole && s.NeedsBackfill(start) {
 		s.config.RequestBackfill(getFirstHeight(start))
 	}
-	if errors.Is(err, errLowDiskSpace) || errors.Is(err, errUnconfirmed) || errors.Is(err, store.ErrNeededForRestart) {
+	if errors.Is(err, errLowDiskSpace) || errors.Is(err, errUnconfirmed) || errors.Is(err, store.ErrNeededForReplay) {
 		return false, nil
 	}
 	return hasChanged, err

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/lab/longtest"
 	"github.com/bilvana/mixledger/internal/storage/store"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
@@ -194,6 +195,9 @@ func TestAuditorThatHasJustStartedRefusesTheRemovalOfTheHolders(t *testing.T) {
 func TestArchiveOfOneOperatorDoesNotFillTheOtherDisks(t *testing.T) {
 	for name, diskSize := range map[string]int64{"large disks": 1 << 30, "small disks": 3 << 20} {
 		t.Run(name, func(t *testing.T) {
+			if name == "large disks" {
+				longtest.SkipUnlessEnabled(t)
+			}
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) { requireArchiveIsSpread(t, diskSize) })
 		})

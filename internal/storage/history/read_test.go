@@ -7,12 +7,16 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/lab/longtest"
 	"github.com/bilvana/mixledger/internal/storage/store"
 )
 
 func TestPeersThatRefuseLateDelayOnlyTheFirstRows(t *testing.T) {
 	for name, delay := range map[string]time.Duration{"control": 0, "late refusals": callTimeout * 9 / 10} {
 		t.Run(name, func(t *testing.T) {
+			if delay == 0 {
+				longtest.SkipUnlessEnabled(t)
+			}
 			runWithOldSegment(t, listEqualStakes(64), func(t *testing.T, n *testNetwork) {
 				n.waitForShares()
 				n.adjustConfig = func(_ *testValidator, config *Config) {

@@ -38,7 +38,7 @@ func runWithSlowScrub(t *testing.T, memberCount int, test func(*testing.T, *test
 }
 
 func TestScrubReachesEverySegmentDespiteRegularRestarts(t *testing.T) {
-	const start, maxRestartCount = (scrubbedSegmentCount - 2) * store.HeightsPerSegment, 100
+	const start, maxRelaunchCount = (scrubbedSegmentCount - 2) * store.HeightsPerSegment, 100
 	surveysPerUptime := map[string]time.Duration{"control": 3 * scrubbedSegmentCount, "short uptime": 1}
 	for _, memberCount := range [...]int{4, 8} {
 		for name, surveyCount := range surveysPerUptime {
@@ -53,7 +53,7 @@ func TestScrubReachesEverySegmentDespiteRegularRestarts(t *testing.T) {
 						t.Fatal("no file is damaged")
 					}
 					for count := 0; inspectDisk(v.data, v.shareFS, start) != expected; count++ {
-						if count == maxRestartCount {
+						if count == maxRelaunchCount {
 							t.Fatalf("segment %d is still damaged after %d restarts", start, count)
 						}
 						n.startValidator(v)

@@ -15,13 +15,14 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/lab/longtest"
 	"github.com/bilvana/mixledger/internal/storage/store"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestNoSavedBlockBecomesUnreadable")
-	seedCount = flag.Uint64("seeds", 4, "number of seeds of TestNoSavedBlockBecomesUnreadable")
+	seedCount = flag.Uint64("seeds", longtest.Choose[uint64](1, 4), "number of seeds of TestNoSavedBlockBecomesUnreadable")
 )
 
 // diskContents is what a validator has of one segment after a power loss, found without the Service's help.

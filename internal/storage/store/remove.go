@@ -8,8 +8,8 @@ import (
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
-// ErrNeededForRestart means that a segment is not below every snapshot, after which a restart replays the blocks.
-var ErrNeededForRestart = errors.New("segment is needed for a restart")
+// ErrNeededForReplay means that a segment is not below every snapshot, after which a restart replays the blocks.
+var ErrNeededForReplay = errors.New("segment is needed for a restart")
 
 // removedSegmentName is the name of a segment while it is deleted. The next removal replaces one that a crash left.
 const removedSegmentName = "removed" + vfs.TemporarySuffix
@@ -18,7 +18,7 @@ const removedSegmentName = "removed" + vfs.TemporarySuffix
 func (l *BlockLog) CheckRemovable(start uint64) error {
 	snapshots, err := ListSnapshots(l.fs)
 	if err == nil && (len(snapshots) == 0 || GetSegmentStart(snapshots[0]) <= start) {
-		return fmt.Errorf("%s: %w", formatSegmentName(start), ErrNeededForRestart)
+		return fmt.Errorf("%s: %w", formatSegmentName(start), ErrNeededForReplay)
 	}
 	return err
 }

@@ -27,7 +27,7 @@ func TestFaultyPeerCannotFillTheUplinkWithRetransmissions(t *testing.T) {
 		},
 		"restarts": func(m *Mesh, p *peer, stepIndex int, _ uint64) {
 			if stepIndex%int(minResponseInterval/step) == 0 {
-				m.restartTransmission(p)
+				m.retryTransmission(p)
 				m.resumeStreams(p)
 			}
 		},

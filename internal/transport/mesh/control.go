@@ -17,6 +17,9 @@ const (
 	ackDelay = 8 * time.Millisecond
 	// deferredAckDelay applies under flagDeferAck. A gap in the counters ends it.
 	deferredAckDelay = 100 * time.Millisecond
+	// A node with a backlog in its socket reads a burst slowly, and would answer each datagram with one of its own. So
+	// its acknowledgements wait for half of that backlog, up to maxAckDelay.
+	maxAckDelay = 500 * time.Millisecond
 	// ackOverlap older counters repeat the previous acknowledgement, which may be lost.
 	ackOverlap = 16
 	// minPortProbeInterval bounds the sockets that one peer can make this node open.
@@ -54,8 +57,12 @@ type controlState struct {
 	controlDeadlines [controlQueueCount]instant
 }
 
-func getAckDelay(isDeferred bool) time.Duration {
-	if isDeferred {
+// getAckDelay applies to a datagram that has waited for readDelay in the socket.
+func getAckDelay(isDeferred bool, readDelay time.Duration) time.Duration {
+	switch {
+	case readDelay > 2*deferredAckDelay:
+		return min(readDelay/2, maxAckDelay)
+	case isDeferred:
 		return deferredAckDelay
 	}
 	return ackDelay

@@ -177,12 +177,12 @@ func readAck(first byte, reader *wire.Reader) (a ackFrame, ok bool) {
 	return a, reader.Err() == nil
 }
 
-// covers reports whether the frame has a bit for counter, which is at most highest.
-func (a *ackFrame) covers(counter uint64) bool {
+// hasBit reports whether the frame has a bit for counter, which is at most highest.
+func (a *ackFrame) hasBit(counter uint64) bool {
 	return a.highest/64-counter/64 < uint64(len(a.words)/8)
 }
 
 // contains reports whether the frame acknowledges counter, which is at most highest.
 func (a *ackFrame) contains(counter uint64) bool {
-	return a.covers(counter) && binary.BigEndian.Uint64(a.words[(a.highest/64-counter/64)*8:])>>(counter%64)&1 != 0
+	return a.hasBit(counter) && binary.BigEndian.Uint64(a.words[(a.highest/64-counter/64)*8:])>>(counter%64)&1 != 0
 }

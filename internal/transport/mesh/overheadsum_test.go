@@ -132,7 +132,7 @@ func TestRetransmittedOnionsOfAThirdOfThePeersDoNotDelayVotes(t *testing.T) {
 		},
 		"restarts": func(m *Mesh, p *peer, stepIndex int) {
 			if (stepIndex+p.index)%int(handshakeInterval/step) == 0 {
-				m.restartTransmission(p)
+				m.retryTransmission(p)
 				m.resumeStreams(p)
 			}
 		},

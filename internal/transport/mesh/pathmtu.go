@@ -129,7 +129,7 @@ func (m *Mesh) judgeProbe(now instant, p *peer, ack *ackFrame) {
 		return
 	} else if p.sizeCeiling = size - 1; size <= p.datagramSize {
 		p.datagramSize, p.nextSearchTime = minDatagramSize, now+searchInterval
-		m.restartTransmission(p)
+		m.retryTransmission(p)
 	}
 	p.failureCount, p.nextConfirmationTime = 0, now+confirmationInterval
 	if p.stopProbe(); p.sizeCeiling-p.datagramSize >= searchResolution {

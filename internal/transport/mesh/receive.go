@@ -87,7 +87,10 @@ func (m *Mesh) handleTransport(now instant, datagram udp.Datagram, deliveries []
 		class = egress.ClassMix
 	}
 	p.creditControl(datagram.WireSize())
-	hasAck := false
+	hasAck, readDelay := false, time.Duration(0)
+	if !datagram.ArrivedAt.IsZero() {
+		readDelay = now - datagram.ArrivedAt.Sub(m.origin)
+	}
 	for reader := wire.NewReader(plaintext); reader.Len() > 0; {
 		first, isValid := reader.Uint8(), true
 		switch first & kindMask {
@@ -114,7 +117,7 @@ func (m *Mesh) handleTransport(now instant, datagram udp.Datagram, deliveries []
 				deliveries = append(deliveries, delivery{p.ID, p.LinkKey, frame.class, message})
 			}
 			if frame.reliable && isStored {
-				m.requestAck(p, counter, frame.class, now+getAckDelay(frame.defersAck && !followsGap))
+				m.requestAck(p, counter, frame.class, now+getAckDelay(frame.defersAck && !followsGap, readDelay))
 			}
 		default:
 			isValid = false

@@ -13,6 +13,9 @@ import (
 // counter, so every round-trip sample is unambiguous. A fragment is lost when a
 // later datagram is acknowledged without it. A timeout covers the last fragment
 // of a burst, and so every lone mix packet.
+//
+// Invariant: a late acknowledgement causes no retransmission. It shows a queue and not a loss. Otherwise each
+// retransmission would cause the next, and keep that queue full. See journal/bugs/retransmission-loop.md.
 
 const (
 	initialTimeout = 400 * time.Millisecond
@@ -33,8 +36,8 @@ const (
 	congestionLossCount = 3
 
 	// A faulty peer can report losses and restarts without end, and the repetitions would precede all votes. So after
-	// maxLossesPerFragment on average, only timeouts repeat a message, and after maxRestarts it is dropped.
-	maxLossesPerFragment, maxRestarts = 4, 3
+	// maxLossesPerFragment on average, only timeouts repeat a message, and after maxRetryCount it is dropped.
+	maxLossesPerFragment, maxRetryCount = 4, 3
 )
 
 // sentFragment is an unacknowledged reliable fragment. Those of one datagram share its counter.
@@ -57,7 +60,9 @@ type recoveryState struct {
 	rtt                    latency.Estimator
 	unansweredSince        instant // the first reliable datagram since the last acknowledgement, or never
 	nextRetransmissionTime instant
-	timeoutShare           ratelimit.Limiter
+	// retransmissionCounter is at most the counter of the last retransmission after a timeout.
+	retransmissionCounter uint64
+	timeoutShare          ratelimit.Limiter
 
 	windowBytes    int
 	roundEnd       uint64 // a round trip ends when this counter is acknowledged
@@ -122,7 +127,10 @@ func (m *Mesh) handleAck(now instant, p *peer, ack *ackFrame) {
 		m.drops[dropMalformed]++
 		return
 	}
-	p.unansweredSince, p.nextRetransmissionTime = never, 0
+	p.unansweredSince = never
+	if ack.highest >= p.retransmissionCounter {
+		p.nextRetransmissionTime = 0
+	}
 	settledCount, keptCount, acknowledgedBytes, lossCount := 0, 0, 0, 0
 	var newest sentFragment
 	lostCounter := uint64(math.MaxUint64)
@@ -159,6 +167,9 @@ func (m *Mesh) handleAck(now instant, p *peer, ack *ackFrame) {
 			p.rtt.AddRTT(latency.RoundTrip{SentAt: m.origin.Add(newest.time), AnsweredAt: m.origin.Add(now), IsTypical: true})
 		}
 		p.updateTimeouts(now)
+		if newest.setDeadline(p.getTimeout()); now > newest.deadline {
+			p.nextRetransmissionTime = now + min(now-newest.time, maxTimeout)
+		}
 	}
 	if slices.ContainsFunc(p.sent, sentFragment.isNeeded) {
 		p.unansweredSince = now
@@ -218,6 +229,7 @@ func (m *Mesh) retransmitOverdue(now instant, p *peer) {
 		p.nextRetransmissionTime = drawRetryTime(now)
 	} else if isDue {
 		p.nextRetransmissionTime = now + min(max(p.getTimeout(), p.getSilence(now)), maxTimeout)
+		p.retransmissionCounter = p.nextCounter
 		m.recordDelivery(now, p, probe.datagramSize, false)
 		s := probe.message.stream
 		s.mayProbe = true
@@ -231,9 +243,9 @@ func (m *Mesh) retransmitOverdue(now instant, p *peer) {
 	m.resumeStreams(p)
 }
 
-// restartTransmission sends every unfinished message again from its first
+// retryTransmission sends every unfinished message again from its first
 // fragment, for a peer that has lost its reassembly buffers or a path that has shrunk.
-func (m *Mesh) restartTransmission(p *peer) {
+func (m *Mesh) retryTransmission(p *peer) {
 	p.sent, p.nextRetransmissionTime, p.windowBytes = nil, 0, initialWindowBytes
 	for class := range p.streams {
 		s := &p.streams[class]
@@ -241,8 +253,8 @@ func (m *Mesh) restartTransmission(p *peer) {
 		for _, message := range slices.Clone(s.messages) {
 			isAdmitted := true
 			if message.nextFragment > 0 && !message.finished {
-				message.restartCount++
-				isAdmitted = message.restartCount <= maxRestarts && m.admitRepeat(s, len(message.data))
+				message.retryCount++
+				isAdmitted = message.retryCount <= maxRetryCount && m.admitRepeat(s, len(message.data))
 			}
 			if !isAdmitted {
 				m.drops[dropExpired]++

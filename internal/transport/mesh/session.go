@@ -73,7 +73,7 @@ func (m *Mesh) activateSession(now instant, s *session) {
 			m.replaceSession(&p.unconfirmed, nil)
 		}
 		p.receiveState = receiveState{}
-		m.restartTransmission(p)
+		m.retryTransmission(p)
 	}
 	m.replaceSession(&p.previous, p.current)
 	p.current = s

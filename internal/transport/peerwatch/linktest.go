@@ -17,6 +17,9 @@ const (
 	// all queued messages, so a busy uplink does not delay them.
 	pingInterval = 500 * time.Millisecond
 	laneCount    = 12
+	// maxPingShift bounds the change of an interval that moves the pings towards a multiple of pingInterval in network
+	// time. All validators then answer their pings in the same few wake-ups (journal/validator-cpu.md).
+	maxPingShift = 20 * time.Millisecond
 	// A sample is pingsPerSample consecutive pings of one peer. It is lossy if some, but not all, are answered.
 	// That holds for 75% of the samples at 30% loss in one direction, and for 15% between two slow links.
 	pingsPerSample = 4
@@ -47,7 +50,9 @@ type sample struct{ sentCount, answerCount int }
 // linkTest measures this validator's own link and process.
 type linkTest struct {
 	latest, previous pingRound
-	openSamples      [laneCount]sample
+	// dueAt is the time of the next round.
+	dueAt       time.Time
+	openSamples [laneCount]sample
 	// lossySamples is a ring of the last finished samples.
 	lossySamples            [sampleWindow]bool
 	sampleCount, lossyCount int
@@ -69,16 +74,15 @@ func (t *linkTest) isFaulty() bool { return t.condition != Healthy || t.hasMisse
 // advanceLinkTest evaluates the pings that are due, sends the next ones and returns the next deadline.
 func (w *Watcher) advanceLinkTest(now time.Time) time.Time {
 	test, peers := &w.link, w.listPeers()
-	dueAt := test.latest.sentAt.Add(pingInterval)
-	if now.Before(dueAt) {
-		return dueAt
+	if now.Before(test.dueAt) {
+		return test.dueAt
 	}
 	if !w.roster.Has(w.self) || peers == (chain.Bitmap{}) {
 		*test = linkTest{}
 		return now.Add(pingInterval)
 	}
 	if test.previous.number > 0 {
-		w.evaluatePings(now, now.Sub(dueAt) > ownStallThreshold)
+		w.evaluatePings(now, now.Sub(test.dueAt) > ownStallThreshold)
 		w.considerSweep(now)
 	}
 	test.previous = test.latest
@@ -90,7 +94,10 @@ func (w *Watcher) advanceLinkTest(now time.Time) time.Time {
 	for id := range pinged.All() {
 		w.config.Links.Ping(id)
 	}
-	return now.Add(pingInterval)
+	sinceGenesis := w.config.Clock.ToNetwork(now).Sub(w.config.Genesis.Time)
+	shift := sinceGenesis.Round(pingInterval) - sinceGenesis
+	test.dueAt = now.Add(pingInterval + min(max(shift, -maxPingShift), maxPingShift))
+	return test.dueAt
 }
 
 // planRound returns the round after last. It keeps one peer that has answered last, so that drawing only dead peers

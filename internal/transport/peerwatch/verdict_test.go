@@ -152,7 +152,7 @@ func (n *testNode) setLocalCauses(executionTime time.Duration, lossyPeerCount ch
 
 func TestOnlyFailuresOfOneProcessProlongASuspicion(t *testing.T) {
 	const failingID = 6
-	for restartCount, expected := range []Condition{Intermittent, Healthy} {
+	for relaunchCount, expected := range []Condition{Intermittent, Healthy} {
 		synctest.Test(t, func(t *testing.T) {
 			nodes := startNodes(t, make([]time.Duration, failingID+1)...)
 			nodes[failingID].isLying.Store(true) // A new process has a new link test.
@@ -160,7 +160,7 @@ func TestOnlyFailuresOfOneProcessProlongASuspicion(t *testing.T) {
 				time.Sleep(30 * time.Second)
 				nodes[failingID].down.Store(true)
 				time.Sleep(12 * time.Second)
-				nodes[failingID].restartCount.Add(uint64(restartCount))
+				nodes[failingID].relaunchCount.Add(uint64(relaunchCount))
 				nodes[failingID].down.Store(false)
 			}
 			time.Sleep(15 * time.Second)

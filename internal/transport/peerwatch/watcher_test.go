@@ -30,7 +30,7 @@ type testNode struct {
 	isIdle atomic.Bool
 	// extraBlockAge is what a faulty node adds to the age of its last block.
 	extraBlockAge atomic.Int64
-	restartCount  atomic.Uint64
+	relaunchCount atomic.Uint64
 	// The Watcher's mutex guards these. The node loses a tenth of the datagrams from lossyPeers.
 	lossyPeers              chain.Bitmap
 	datagramCounts          [chain.MaxValidators]DatagramCounts
@@ -54,7 +54,7 @@ func (n *testNode) GetDatagramCounts(id chain.ValidatorID) DatagramCounts {
 }
 
 func (n *testNode) GetInstance(id chain.ValidatorID) uint64 {
-	return 1 + n.nodes[id].restartCount.Load()
+	return 1 + n.nodes[id].relaunchCount.Load()
 }
 
 func (n *testNode) isDelivered(recipient *testNode) bool {

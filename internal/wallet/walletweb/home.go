@@ -124,10 +124,10 @@ func (s *Server) showHistory(name string, limit int) http.HandlerFunc {
 	}
 }
 
-// showHome starts a check when the user opens the page, but not when its script updates it.
+// showHome starts a poll when the user opens the page, but not when its script updates it.
 func (s *Server) showHome(writer http.ResponseWriter, request *http.Request) {
 	if request.Header.Get(liveUpdateHeader) == "" {
-		if err := s.session.StartCheck(); err != nil {
+		if err := s.session.StartPoll(); err != nil {
 			s.renderError(writer, request, err)
 			return
 		}

@@ -192,7 +192,7 @@ type reviewView struct {
 	// AccountCount counts the distinct recipients of Rows.
 	AccountCount int
 	// These select the question that answers the draft's error.
-	RepeatsLatestList, MayBeForgotten, NeedsCheck bool
+	RepeatsLatestList, MayBeForgotten, NeedsQuery bool
 }
 
 func (s *Server) showReview(writer http.ResponseWriter, request *http.Request) {
@@ -218,7 +218,7 @@ func (s *Server) showReview(writer http.ResponseWriter, request *http.Request) {
 	view.Rows, view.PaidCount = selectRowPage(request, outputs), len(order.Outputs)-len(outputs)
 	view.CanBeCode = len(outputs) == 1 && !view.UsesPayout && !order.IsList && (!order.IsRetry || order.IsCarried)
 	view.ShowsCode = view.CanBeCode && (order.IsCarried || s.session.Settings.GetMode() == wallet.ModeCodes)
-	view.NeedsCheck = wallet.GetErrorKind(stored.Err) == wallet.KindNotSynchronized
+	view.NeedsQuery = wallet.GetErrorKind(stored.Err) == wallet.KindNotSynchronized
 	view.RepeatsLatestList = errors.Is(stored.Err, client.ErrRepeatsLatestList)
 	view.MayBeForgotten = wallet.GetErrorKind(stored.Err) == wallet.KindForgottenKey || view.Retry != nil && view.Retry.IsForgotten
 	recipients := make(map[uint32]bool, len(outputs))

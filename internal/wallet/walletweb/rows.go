@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/bilvana/mixledger/internal/ledger/amount"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 	"github.com/bilvana/mixledger/internal/office/payout"
 	"github.com/bilvana/mixledger/internal/office/sheet"
 	"github.com/bilvana/mixledger/internal/wallet"
@@ -97,7 +98,7 @@ func (e *rowEditor) listEditable(list *payout.List) (rows []fileRow) {
 	for _, problem := range list.Problems[:min(len(list.Problems), maxEditableCount)] {
 		if row := e.rows[problem.Row]; row != nil {
 			row.Problems = append(row.Problems, problem.Message)
-			_, err := payout.ParseAccount(row.Account)
+			_, err := identifier.ParseAccount(row.Account)
 			row.HasWrongAccount = err != nil
 		}
 	}

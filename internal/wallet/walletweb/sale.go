@@ -87,21 +87,21 @@ func listSaleParameters(request *http.Request, sale wallet.Sale) []string {
 // status of no sale, since that may be another buyer's.
 func (s *Server) showOtherCode(writer http.ResponseWriter, request *http.Request) {
 	stored := s.drafts.find(request)
-	check, err := s.session.CheckCode(stored.Code)
+	inspection, err := s.session.InspectCode(stored.Code)
 	if err != nil {
 		s.renderError(writer, request, errExpiredDraft)
-	} else if !redirectToKnownCode(writer, check, stored.Form.Get("sale")) {
-		s.renderPage(writer, request, "other-code", check)
+	} else if !redirectToKnownCode(writer, inspection, stored.Form.Get("sale")) {
+		s.renderPage(writer, request, "other-code", inspection)
 	}
 }
 
 // redirectToKnownCode shows the status of a code that the wallet carries, and reports whether it does.
-func redirectToKnownCode(writer http.ResponseWriter, check wallet.CodeCheck, openSaleID string) bool {
-	switch code := check.Code; {
+func redirectToKnownCode(writer http.ResponseWriter, inspection wallet.CodeInspection, openSaleID string) bool {
+	switch code := inspection.Code; {
 	case code.Status == "":
 		return false
-	case code.SaleID != "" && check.Sale != nil && !code.Status.IsFinal():
-		redirect(writer, "sale", "id", check.Sale.ID, "from", openSaleID)
+	case code.SaleID != "" && inspection.Sale != nil && !code.Status.IsFinal():
+		redirect(writer, "sale", "id", inspection.Sale.ID, "from", openSaleID)
 	default:
 		redirect(writer, "carried", "id", code.ID, "from", openSaleID)
 	}

@@ -75,8 +75,8 @@ func (s *Server) handleScan(writer http.ResponseWriter, request *http.Request) {
 	request.Form.Del("code")
 	name, stored := "scan", draft{Form: request.Form}
 	if kind := wallet.GetErrorKind(err); kind == wallet.KindWrongSale {
-		check, _ := s.session.CheckCode(code) // Only a valid payment code has this kind of error.
-		if redirectToKnownCode(writer, check, request.FormValue("sale")) {
+		inspection, _ := s.session.InspectCode(code) // Only a valid payment code has this kind of error.
+		if redirectToKnownCode(writer, inspection, request.FormValue("sale")) {
 			return
 		}
 		name, stored.Code, err = "other-code", code, nil

@@ -29,7 +29,7 @@ func (s *Server) addSetupRoutes(routes *http.ServeMux) {
 		"POST /create":  s.changeProcess(s.createWallet, wallet.StepCreate),
 		"POST /unlock":  s.changeProcess(s.unlockWallet, wallet.StepUnlock),
 
-		"GET /check-phrase":  s.readProcess(s.showPhraseCheck, wallet.StepPhrase),
+		"GET /check-phrase":  s.readProcess(s.showPhraseQuestions, wallet.StepPhrase),
 		"POST /check-phrase": s.changeProcess(s.confirmPhrase, wallet.StepPhrase),
 
 		"GET /office":       s.readProcess(s.showEnrolment, wallet.StepEnrol, wallet.StepReady),
@@ -135,7 +135,7 @@ func (s *Server) showPhrase(writer http.ResponseWriter, request *http.Request) {
 	s.renderPage(writer, request, "phrase", strings.Fields(s.process.GetWallet().Credentials.GetRecoveryPhrase()))
 }
 
-func (s *Server) showPhraseCheck(writer http.ResponseWriter, request *http.Request) {
+func (s *Server) showPhraseQuestions(writer http.ResponseWriter, request *http.Request) {
 	s.renderPage(writer, request, "check-phrase", wallet.ListPhraseQuestions())
 }
 

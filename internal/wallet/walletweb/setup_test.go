@@ -17,9 +17,9 @@ import (
 	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/crypto/token"
+	"github.com/bilvana/mixledger/internal/enrolment"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/office/api/apitest"
-	"github.com/bilvana/mixledger/internal/office/enrolment"
 	"github.com/bilvana/mixledger/internal/wallet"
 )
 
@@ -66,12 +66,12 @@ func startPhone(t *testing.T, passphrase, invitation string) *testPhone {
 		},
 	}
 	must(0, os.Mkdir(phone.config.Directory, 0o700))
-	phone.restartProcess()
+	phone.relaunchProcess()
 	t.Cleanup(func() { must(0, phone.closeProcess()) })
 	return phone
 }
 
-func (p *testPhone) restartProcess() {
+func (p *testPhone) relaunchProcess() {
 	if p.Server != nil {
 		must(0, p.closeProcess())
 	}
@@ -126,7 +126,7 @@ func enrolPhone(t *testing.T, mode wallet.Mode) (phone *testPhone, phrase string
 	return phone, phrase
 }
 
-func TestSetupContinuesAfterARestartAtEveryStep(t *testing.T) {
+func TestSetupContinuesAfterARelaunchAtEveryStep(t *testing.T) {
 	phone := startPhone(t, "", "")
 	phone.openPath("", "Make a new wallet")
 	phone.submitForm("confirm", nil, nil, "Make a new wallet")
@@ -141,19 +141,19 @@ func TestSetupContinuesAfterARestartAtEveryStep(t *testing.T) {
 		fields[step[1]] = step[2]
 	}
 	phone.submitForm("create", fields, nil, "Write these 18 words")
-	unlockAfterRestart := func(expected string) {
-		phone.restartProcess()
+	unlockAfterRelaunch := func(expected string) {
+		phone.relaunchProcess()
 		phone.openPath("", "The wallet is locked")
 		phone.submitForm("unlock", map[string]string{"passphrase": "long enough"}, nil, expected)
 	}
-	unlockAfterRestart("Write these 18 words")
+	unlockAfterRelaunch("Write these 18 words")
 	phone.submitForm("check-phrase", map[string]string{"word_4": "wrong"}, nil, "word 4 is not right")
 	phone.openPath("")
 	phone.confirmPhrase("Ask for the invitation")
 	phone.scanOfficeCode("hello", "not a code of the office")
 	phone.scanOfficeCode(encodeInvitation(getFirstIssuer()), "Show this at the office")
 	grant := phone.buildGrant(getFirstIssuer())
-	unlockAfterRestart(phone.getCode())
+	unlockAfterRelaunch(phone.getCode())
 	phone.scanOfficeCode(encodeInvitation(getFirstIssuer()), "the invitation again")
 	phone.scanOfficeCode(enrolment.Grant{Account: 7, BlindSignature: make([]byte, token.SignatureSize)}.Encode(), "not the answer to this phone's code")
 	if count := phone.listenCount.Load(); count != 0 {
@@ -162,13 +162,13 @@ func TestSetupContinuesAfterARestartAtEveryStep(t *testing.T) {
 	phone.scanOfficeCode(grant, ledger.FormatAccount(7), "Connecting")
 	must(wallet.SendCommand(t.Context(), "wallet", wallet.Command{}))
 
-	phone.restartProcess()
+	phone.relaunchProcess()
 	phone.submitForm("unlock", map[string]string{"passphrase": "wrong"}, nil, "wrong password")
 	phone.submitForm("wipe", nil, nil, "tick the box")
 	phone.submitForm("wipe", map[string]string{"confirmation": "on"}, nil, "Erased", "Make a new wallet")
 }
 
-func TestRenewalEndsTheReminderWithoutARestart(t *testing.T) {
+func TestRenewalEndsTheReminderWithoutARelaunch(t *testing.T) {
 	phone, _ := enrolPhone(t, wallet.ModeConnected)
 	phone.openPath("", "Take it to the office before then")
 	phone.openPath("office", "Ask for the invitation")
@@ -194,7 +194,7 @@ func TestAppReopensItsWalletAfterAFailedStartWithoutAPassword(t *testing.T) {
 
 func TestCodesModeOpensNoSocket(t *testing.T) {
 	phone, _ := enrolPhone(t, wallet.ModeCodes)
-	phone.restartProcess()
+	phone.relaunchProcess()
 	if phone.openPath("", "Codes only"); phone.hasText("Take it to the office") || phone.session.Client.GetBalance().QueryDelayed {
 		t.Error("the wallet asks for a renewal, or holds a query")
 	}
@@ -226,7 +226,7 @@ func TestCodesModeOpensNoSocket(t *testing.T) {
 	}
 }
 
-func TestPINAttemptsAreLimitedAcrossPagesAndRestarts(t *testing.T) {
+func TestPINAttemptsAreLimitedAcrossPagesAndRelaunches(t *testing.T) {
 	phone, phrase := enrolPhone(t, wallet.ModeConnected)
 	confirmPayment := func(pin, expected string) {
 		t.Helper()
@@ -243,9 +243,9 @@ func TestPINAttemptsAreLimitedAcrossPagesAndRestarts(t *testing.T) {
 		fields := map[string]string{"pin": "0000", "mode": "codes", "new_pin": "1111", "new_pin_again": "1111", "confirmation": ledger.FormatAccount(7)}
 		phone.submitForm([]string{"wipe", "see-phrase", "mode", "pin"}[attempt%4], fields, nil, fmt.Sprint("Tries left: ", wallet.MaxPINAttempts-attempt))
 	}
-	phone.restartProcess()
+	phone.relaunchProcess()
 	confirmPayment("0000", "too many wrong PINs")
-	phone.restartProcess()
+	phone.relaunchProcess()
 	confirmPayment(testPIN, "too many wrong PINs")
 	phone.requirePaymentCount(0)
 
@@ -284,7 +284,7 @@ func TestWipeWithoutAPINNeedsTheTypedAccountNumber(t *testing.T) {
 	credentials := buildOfflineConfig().Credentials
 	must(0, must(wallet.Create("wallet", phone.config.Genesis, "device secret", credentials)).Close())
 	phone.config.IsOffline = true
-	phone.restartProcess()
+	phone.relaunchProcess()
 	phone.submitForm("wipe", map[string]string{"confirmation": "no"}, nil, "type your account number")
 	phone.submitForm("wipe", map[string]string{"confirmation": "١٠٠٠٠٨ "}, nil, "Erased")
 }

@@ -12,7 +12,11 @@ import (
 const vectorBytes = 64
 
 // memoryOperandRank is added to the distance to the next use of a value that can be a memory operand.
-const memoryOperandRank = 30
+const memoryOperandRank = 10
+
+// reuseDistance is the number of instructions within which a second read of an AVX2 memory operand justifies
+// a free register. Zen 3 loads only two vectors in a cycle.
+const reuseDistance = 8
 
 // allocator emits scheduled nodes with physical vector registers, because avo's
 // own allocator cannot spill. It evicts the value whose next use is furthest.
@@ -62,7 +66,7 @@ func (a *allocator) emitMove(source, destination operand.Op) {
 
 // getEvictionRank is highest for the value that is cheapest to evict.
 func (a *allocator) getEvictionRank(n *node) int {
-	if a.isAVX2 && (n.prefersMemory || n.isConstant) {
+	if a.isAVX2 && n.prefersMemory {
 		return a.uses[n][0] + memoryOperandRank
 	}
 	return a.uses[n][0]
@@ -95,6 +99,8 @@ func (a *allocator) acquireRegister(pinned []*node) int {
 
 func (a *allocator) emitCopy(n *node, destination int) {
 	switch source := a.findRegister(n); {
+	case source >= 0 && a.isAVX2:
+		build.VMOVDQA(a.getVector(source), a.getVector(destination))
 	case source >= 0:
 		build.VMOVDQA64(a.getVector(source), a.getVector(destination))
 	case n.isBroadcast:
@@ -156,6 +162,9 @@ func (a *allocator) emitArithmetic(n *node) {
 		slices.Reverse(sources)
 	}
 	if a.isAVX2 && (sources[0].isBroadcast || n.immediate != nil) { // Only AVX-512 takes these from memory.
+		a.loadRegister(sources[0], pinned)
+	}
+	if uses := a.uses[sources[0]]; a.isAVX2 && len(uses) > 1 && uses[1]-uses[0] < reuseDistance && a.findRegister(nil) >= 0 {
 		a.loadRegister(sources[0], pinned)
 	}
 	for _, source := range sources[1:] {

@@ -1,193 +1,201 @@
 package main
 
-import "slices"
-
-// AVX2 multiplies 32 by 32 bits, so each word is split into limbs of 26 and 25 bits.
-// Products stay uncarried until they are multiplied or stored. Sums and differences
-// of carried elements are carried only if an operation could otherwise overflow.
-const (
-	narrowLimbCount = 2 * limbCount
-	lowLimbBits     = 26
-	// avx2WordBound holds for every word in memory.
-	avx2WordBound       = 1<<limbBits + 1<<45
-	avx2MultiplierBound = 1<<32 - 1
+import (
+	"math"
+	"math/bits"
 )
 
-func (avx2) getWordBound(uint64) uint64 { return avx2WordBound }
+// AVX2 has no wide integer multiplier, so limbs are multiplied as doubles, in the manner of Emmart,
+// Zheng and Weems (ARITH 2018). One FMA adds a product to highMagic, which rounds it to a multiple
+// of 2^51, and a second FMA recovers the exact remainder. Both halves lie in binades where the bit
+// pattern of a double is linear in its value, so the columns are summed as integers.
+//
+// The bounds assume rounding to nearest, which Go's ABI guarantees. Every double is an integer, so
+// none is subnormal and the running time is independent of the data.
+const (
+	// highMagic is the middle of the binade whose unit is 2^51, and highRange half of its width.
+	highMagic, highRange = 3 << 102, 1 << 102
+	// lowMagic is the middle of the binade whose unit is 1.
+	lowMagic = 3 << 51
+	// remainderBound holds for the low half of a product. Two of them fit the binade of lowMagic.
+	remainderBound, maxGroupSize = 1 << (limbBits - 1), 2
+	// centerOffset moves a carried limb to a range that is symmetric around zero.
+	centerOffset = 1 << (limbBits - 1)
+	// operandBound holds for the magnitude of a double that carry returns.
+	operandBound = carriedBound - centerOffset
+)
 
-func (g avx2) finishProduct(a element) element { return g.carry(a) }
+func (g avx2) getFloatConstant(value float64) *node { return g.getConstant(math.Float64bits(value)) }
 
-func (g avx2) carry(a element) element {
-	if a[0].bound > avx2MultiplierBound {
-		return g.propagateCarries(a)
-	}
-	return a
+func (g avx2) getFloatLimb(value int64) limb {
+	return limb{value: g.getFloatConstant(float64(value)), bound: uint64(max(value, -value)), isFloat: true}
 }
 
-func (g avx2) unpack(words []*node, _ uint64) (e element) {
-	for _, word := range newElement(words, avx2WordBound) {
-		low, high := g.splitLimb(word, lowLimbBits)
-		e = append(e, low, high)
-	}
-	return e
-}
-
-func (g avx2) pack(e element) (words element) {
-	for i := 0; i < len(e); i += 2 {
-		if e[i+1].bound >= avx2WordBound>>lowLimbBits {
-			e = g.propagateCarries(e)
-		}
-	}
-	for i := 0; i < len(e); i += 2 {
-		words = append(words, g.addLimbs(e[i], g.shiftLimbLeft(e[i+1], lowLimbBits)))
-	}
-	return words
-}
-
-func (g avx2) shiftLimbLeft(l limb, bitCount uint8) limb {
-	requireBound(l.bound, (1<<64-1)>>bitCount)
-	return limb{g.shift(opShiftLeft, l.value, bitCount), l.bound << bitCount}
-}
-
-// multiplyLimbs reads b from memory if it is not in a register.
-func (g avx2) multiplyLimbs(a, b limb) limb {
-	requireBound(max(a.bound, b.bound), avx2MultiplierBound)
-	return limb{g.apply(opMultiply32, b.value, a.value), a.bound * b.bound}
+// addConstant emits nothing. The constants of a limb are added together, before its carry or store.
+func (avx2) addConstant(l limb, constant uint64) limb {
+	requireInteger(l)
+	return limb{value: l.value, bound: addBounds(l.bound, constant), offset: l.offset + constant}
 }
 
 func (g avx2) addTimes19(sum, a limb) limb {
-	if a.bound <= avx2MultiplierBound {
-		return g.addLimbs(sum, g.multiplyLimbs(a, g.getConstantLimb(19)))
-	}
-	return g.addLimbs(g.addLimbs(g.addLimbs(sum, a), g.addLimbs(a, a)), g.shiftLimbLeft(a, 4))
+	requireBound(a.bound, math.MaxUint32)
+	return g.addLimbs(sum, limb{value: g.apply(opMultiply32, g.getConstant(19), g.applyOffset(a).value), bound: 19 * a.bound})
 }
 
-// propagateCarries interleaves two carry chains, which start at limbs 0 and 5.
-func (g avx2) propagateCarries(a element) element {
-	e := slices.Clone(a)
-	for _, i := range []int{0, 5, 1, 6, 2, 7, 3, 8, 4, 9, 5, 0} {
-		var excess limb
-		e[i], excess = g.splitLimb(e[i], e.getWidth(i))
-		next := (i + 1) % len(e)
-		if next == 0 {
-			e[next] = g.addTimes19(e[next], excess)
-		} else {
-			e[next] = g.addLimbs(e[next], excess)
-		}
-		anchor(e[next].value)
-		anchor(e[i].value)
+// carry returns signed limbs as doubles.
+func (g avx2) carry(a element) element {
+	e := make(element, limbCount)
+	for i := range a {
+		e[i] = g.addConstant(a[i], centerOffset)
+	}
+	for i, l := range g.carryWords(e) {
+		requireBound(l.bound, carriedBound)
+		biased := g.apply(opXor, g.getFloatConstant(1<<52), l.value)
+		e[i] = limb{value: anchor(g.apply(opSubtractFloat, g.getFloatConstant(1<<52+centerOffset), biased)), bound: operandBound, isFloat: true}
 	}
 	return e
 }
 
-// canScale reports whether 19 times each limb fits the multiplier.
-func canScale(e element) bool {
-	return !slices.ContainsFunc(e, func(l limb) bool { return 19*l.bound > avx2MultiplierBound })
-}
-
-func (g avx2) scale(l limb, factor uint64) limb {
-	switch {
-	case factor == 1:
-		return l
-	case l.value.isConstant:
-		return g.getConstantLimb(l.bound * factor)
-	case factor == 2:
-		return g.addLimbs(l, l)
-	default:
-		return g.multiplyLimbs(l, g.getConstantLimb(factor))
+func (avx2) newOperand(words []*node) element {
+	e := newElement(words, operandBound)
+	for i := range e {
+		e[i].isFloat = true
 	}
+	return e
 }
 
-// accumulate adds a*b to column. It keeps column and a in registers, and prefers to read b from memory.
-func (g avx2) accumulate(column *limb, a, b limb) {
-	b.value.prefersMemory = true
-	*column = g.addLimbs(*column, g.multiplyLimbs(a, b))
-	anchor(column.value)
-}
-
-// splitByParity returns the even limbs of e, the odd limbs, and their sums.
-func (g avx2) splitByParity(e element) (parts [3]element) {
-	for i := 0; i < len(e); i += 2 {
-		parts[0], parts[1] = append(parts[0], e[i]), append(parts[1], e[i+1])
-		parts[2] = append(parts[2], g.addLimbs(e[i], e[i+1]))
-	}
-	return parts
-}
-
-// convolve multiplies two polynomials of five coefficients modulo x^5 - 19.
-func (g avx2) convolve(a, b element) element {
-	columns := make(element, limbCount)
-	for i := range a {
-		for j := range b {
-			factor := uint64(1)
-			if i+j >= limbCount {
-				factor = 19
-			}
-			g.accumulate(&columns[(i+j)%limbCount], a[i], g.scale(b[j], factor))
+func (g avx2) getConstantOperand(words []uint64) (e element) {
+	var limbs [limbCount + 1]int64
+	for i, word := range words {
+		limbs[i] += int64(word)
+		if limbs[i] >= centerOffset {
+			limbs[i], limbs[i+1] = limbs[i]-1<<limbBits, 1
 		}
 	}
-	return columns
+	limbs[0] += 19 * limbs[limbCount]
+	for _, value := range limbs[:limbCount] {
+		e = append(e, g.getFloatLimb(value))
+	}
+	return e
 }
 
-// multiply uses one level of Karatsuba's method. With x = 2^51, an element is
-// even(x) + 2^26 odd(x), and the square of 2^26 is 2x.
+// floatProduct holds the pairs of factors of each column of a schoolbook multiplication.
+type floatProduct [2*limbCount - 1][][2]limb
+
+// signedSum is a vector whose lanes are magic plus a number of magnitude at most bound, modulo 2^64.
+// The zero value is zero.
+type signedSum struct {
+	value        *node
+	magic, bound uint64
+}
+
+func (g avx2) addSums(a, b signedSum) signedSum {
+	switch {
+	case a.value == nil:
+		return b
+	case b.value == nil:
+		return a
+	}
+	return signedSum{anchor(g.add(a.value, b.value)), a.magic + b.magic, addBounds(a.bound, b.bound)}
+}
+
+func (g avx2) shiftSum(a signedSum, bitCount uint8) signedSum {
+	requireBound(a.bound, math.MaxUint64>>bitCount)
+	if bitCount == 1 { // More pipes can add than shift.
+		return g.addSums(a, a)
+	}
+	return signedSum{g.shift(opShiftLeft, a.value, bitCount), a.magic << bitCount, a.bound << bitCount}
+}
+
+// fuse emits a*b + accumulator or a*b - accumulator, and prefers to read b from memory.
+func (g avx2) fuse(op *opcode, factors [2]limb, accumulator *node) *node {
+	a, b := factors[0], factors[1]
+	if !a.isFloat || !b.isFloat {
+		panic("a factor is not the result of carry")
+	}
+	b.value.prefersMemory = true
+	return g.append(&node{opcode: op, sources: []*node{b.value, a.value}, accumulator: accumulator, isDestructive: true})
+}
+
+// sumGroup splits the sum of as many leading terms as fit both binades at bit 51, and returns the other terms.
+func (g avx2) sumGroup(terms [][2]limb) (low, high signedSum, remaining [][2]limb) {
+	low.magic, high.magic = math.Float64bits(lowMagic), math.Float64bits(highMagic)
+	high.value = g.getFloatConstant(highMagic)
+	previous := g.getFloatConstant(highMagic + lowMagic)
+	for index, factors := range terms {
+		upper, lower := bits.Mul64(factors[0].bound, factors[1].bound)
+		roundedBound := (upper<<(64-limbBits) | lower>>limbBits) + 1
+		if index == maxGroupSize || index > 0 && high.bound+roundedBound > highRange>>limbBits {
+			return low, high, terms[index:]
+		}
+		high.value, high.bound = g.fuse(opMultiplyAdd, factors, high.value), high.bound+roundedBound
+		requireBound(high.bound, highRange>>limbBits)
+		remainder := anchor(g.fuse(opMultiplySubtract, factors, g.apply(opSubtractFloat, previous, high.value)))
+		if index > 0 {
+			remainder = anchor(g.apply(opAddFloat, low.value, remainder))
+		}
+		low.value, low.bound, previous = remainder, low.bound+remainderBound, high.value
+	}
+	return low, high, nil
+}
+
+// reduceProduct sums the columns, and folds the upper ones into the lower by 2^255 = 19.
+func (g avx2) reduceProduct(p *floatProduct) element {
+	var columns [2 * limbCount]signedSum
+	for index, terms := range p {
+		for len(terms) > 0 {
+			var low, high signedSum
+			low, high, terms = g.sumGroup(terms)
+			columns[index], columns[index+1] = g.addSums(columns[index], low), g.addSums(columns[index+1], high)
+		}
+		if index >= limbCount {
+			g.foldColumn(&columns, index)
+		}
+	}
+	g.foldColumn(&columns, len(p))
+	magnitudes, e := make(element, limbCount), make(element, limbCount)
+	for i := range e {
+		magnitudes[i].bound = columns[i].bound
+		e[i] = limb{value: columns[i].value, bound: columns[i].bound, offset: -columns[i].magic}
+	}
+	return g.addBias(e, magnitudes)
+}
+
+func (g avx2) foldColumn(columns *[2 * limbCount]signedSum, index int) {
+	if lower, upper := &columns[index-limbCount], columns[index]; upper.value != nil {
+		*lower = g.addSums(g.addSums(*lower, upper), g.addSums(g.shiftSum(upper, 1), g.shiftSum(upper, 4)))
+	}
+}
+
 func (g avx2) multiply(a, b element) element {
-	// Scaling the operand that an earlier product has scaled costs nothing.
-	if !canScale(g.splitByParity(b)[2]) || a[0].value.prefersMemory {
+	if a[0].value.prefersMemory {
 		a, b = b, a
 	}
-	if !canScale(g.splitByParity(b)[2]) {
-		b = g.propagateCarries(b)
-	}
-	aParts, bParts := g.splitByParity(a), g.splitByParity(b)
-	mixed := g.convolve(aParts[2], bParts[2])
-	// Each term of a column of part is also a term of mixed, so values and bounds both subtract exactly.
-	subtractFromMixed := func(part element) element {
-		for i, l := range part {
-			mixed[i] = limb{anchor(g.subtract(mixed[i].value, l.value)), mixed[i].bound - l.bound}
+	var p floatProduct
+	for i := range a {
+		for j := range b {
+			p[i+j] = append(p[i+j], [2]limb{a[i], b[j]})
 		}
-		return part
 	}
-	even := subtractFromMixed(g.convolve(aParts[0], bParts[0]))
-	odd := subtractFromMixed(g.convolve(aParts[1], bParts[1]))
-	product := element{g.addTimes19(even[0], g.scale(odd[limbCount-1], 2)), mixed[0]}
-	for i := 1; i < limbCount; i++ {
-		product = append(product, g.addLimbs(even[i], g.scale(odd[i-1], 2)), mixed[i])
-	}
-	for _, l := range product {
-		anchor(l.value)
-	}
-	return product
+	return g.reduceProduct(&p)
 }
 
 func (g avx2) square(a element) element {
-	if !canScale(a) {
-		a = g.propagateCarries(a)
-	}
-	columns := make(element, len(a))
+	var p floatProduct
 	for i := range a {
-		for j := i; j < len(a); j++ {
-			// Two odd limbs have twice their column's weight, and columns from 10 on wrap around by 2^255 = 19.
-			aFactor, bFactor := uint64(1)<<(i&j&1), uint64(1)
-			if i != j {
-				aFactor *= 2
-			}
-			if i+j >= len(a) {
-				bFactor = 19
-			}
-			// Only one of 19 and 38 times each limb is then needed.
-			if aFactor == 4 || bFactor == 19 && j%2 == 1 {
-				aFactor, bFactor = aFactor/2, bFactor*2
-			}
-			g.accumulate(&columns[(i+j)%len(a)], g.scale(a[i], aFactor), g.scale(a[j], bFactor))
+		p[2*i] = append([][2]limb{{a[i], a[i]}}, p[2*i]...)
+		doubled := limb{value: g.apply(opAddFloat, a[i].value, a[i].value), bound: 2 * a[i].bound, isFloat: a[i].isFloat}
+		for j := i + 1; j < limbCount; j++ {
+			p[i+j] = append(p[i+j], [2]limb{doubled, a[j]})
 		}
 	}
-	return columns
+	return g.reduceProduct(&p)
 }
 
-func (g avx2) multiplySmall(a element, factor uint64) (e element) {
-	for _, l := range a {
-		e = append(e, g.scale(l, factor))
+func (g avx2) multiplySmall(a element, factor uint64) element {
+	var p floatProduct
+	for i := range a {
+		p[i] = append(p[i], [2]limb{a[i], g.getFloatLimb(int64(factor))})
 	}
-	return e
+	return g.reduceProduct(&p)
 }

@@ -2,12 +2,12 @@ package main
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/mmcloughlin/avo/operand"
 )
 
-// Arithmetic modulo 2^255-19. Memory holds five words of radix 2^51, which an instruction
-// set may split into narrower limbs. Every limb carries an upper bound, and generation fails
+// Arithmetic modulo 2^255-19. An element is five limbs of radix 2^51. Every limb carries an upper bound, and generation fails
 // if a 64-bit lane could overflow, if a multiplier input could be too wide, or if a stored
 // word could exceed what the next kernel assumes.
 const (
@@ -16,9 +16,9 @@ const (
 	limbMask     = 1<<limbBits - 1
 	elementBytes = limbCount * vectorBytes
 
-	// storedBound holds for every element in memory: IFMA products are stored without carrying.
+	// storedBound holds for every element in memory: products are stored without carrying.
 	storedBound = 1 << 60
-	// carriedBound holds after a carry, and for precomputed points.
+	// carriedBound holds after a carry.
 	carriedBound = 1<<limbBits + 1<<18
 )
 
@@ -26,16 +26,18 @@ const (
 type limb struct {
 	value *node
 	bound uint64
+	// offset is a constant that is still to be added to value, modulo 2^64.
+	offset uint64
+	// isFloat marks signed integers in the format of doubles. bound then holds for their magnitude.
+	isFloat bool
 }
 
 type element []limb
 
-// getWidth returns the number of bits between limb index and the next.
-func (e element) getWidth(index int) uint8 {
-	if len(e) == limbCount {
-		return limbBits
+func requireInteger(l limb) {
+	if l.isFloat {
+		panic("a result of carry is used as an integer")
 	}
-	return lowLimbBits - uint8(index%2)
 }
 
 func requireBound(actual, limit uint64) {
@@ -59,39 +61,58 @@ func loadWords(address operand.Mem, load func(operand.Mem) *node) (words []*node
 
 func newElement(words []*node, bound uint64) (e element) {
 	for _, word := range words[:limbCount] {
-		e = append(e, limb{word, bound})
+		e = append(e, limb{value: word, bound: bound})
 	}
 	return e
 }
 
 func (g *graph) loadElement(address operand.Mem) element {
-	return g.unpack(loadWords(address, loadVector), storedBound)
+	return newElement(loadWords(address, loadVector), storedBound)
+}
+
+// applyOffset returns l with an offset of zero.
+func (g *graph) applyOffset(l limb) limb {
+	requireInteger(l)
+	if l.offset == 0 {
+		return l
+	}
+	return limb{value: g.add(l.value, g.getConstant(l.offset)), bound: l.bound}
 }
 
 // listWords returns the words of elements that are about to be stored.
-func (g *graph) listWords(bound uint64, elements ...element) (words []*node) {
-	for _, e := range elements {
-		for _, l := range g.pack(e) {
-			requireBound(l.bound, g.getWordBound(bound))
-			words = append(words, l.value)
-		}
+func (g *graph) listWords(elements ...element) (words []*node) {
+	for _, l := range slices.Concat(elements...) {
+		requireBound(l.bound, storedBound)
+		words = append(words, g.applyOffset(l).value)
 	}
 	return words
 }
 
-func (g *graph) storeElements(address operand.Mem, bound uint64, elements ...element) {
-	for i, word := range g.listWords(bound, elements...) {
+func (g *graph) storeElements(address operand.Mem, elements ...element) {
+	for i, word := range g.listWords(elements...) {
 		g.store(address.Offset(i*vectorBytes), word)
 	}
 }
 
-func (g *graph) getConstantLimb(value uint64) limb { return limb{g.getConstant(value), value} }
+// storeOperands stores results of carry, in the format that newOperand reads.
+func (g *graph) storeOperands(address operand.Mem, elements ...element) {
+	for i, l := range slices.Concat(elements...) {
+		requireBound(l.bound, carriedBound)
+		g.store(address.Offset(i*vectorBytes), l.value)
+	}
+}
+
+func (g *graph) getConstantLimb(value uint64) limb {
+	return limb{value: g.getConstant(value), bound: value}
+}
 
 func (g *graph) addLimbs(a, b limb) limb {
 	if a.value == nil {
 		return b
 	}
-	return limb{g.add(a.value, b.value), addBounds(a.bound, b.bound)}
+	requireInteger(a)
+	requireInteger(b)
+	return limb{value: g.add(a.value, b.value), bound: addBounds(a.bound, b.bound), offset: a.offset + b.offset}
 }
 
 func (g *graph) addElements(a, b element) element {
@@ -105,18 +126,18 @@ func (g *graph) addElements(a, b element) element {
 // addBias adds to a a multiple of p that is at least b in every limb.
 func (g *graph) addBias(a, b element) element {
 	shift, biased := 0, make(element, len(b))
-	for i, l := range b {
-		for (uint64(1)<<b.getWidth(i)-19)<<shift < l.bound {
+	for _, l := range b {
+		for uint64(limbMask-18)<<shift < l.bound {
 			shift++
 		}
 	}
-	requireBound(uint64(shift), 64-uint64(b.getWidth(0)))
+	requireBound(uint64(shift), 64-limbBits)
 	for i := range biased {
-		modulusLimb := uint64(1)<<b.getWidth(i) - 1
+		modulusLimb := uint64(limbMask)
 		if i == 0 {
 			modulusLimb -= 18
 		}
-		biased[i] = g.addLimbs(a[i], g.getConstantLimb(modulusLimb<<shift))
+		biased[i] = g.addConstant(a[i], modulusLimb<<shift)
 	}
 	return biased
 }
@@ -124,30 +145,33 @@ func (g *graph) addBias(a, b element) element {
 func (g *graph) subtractElements(a, b element) element {
 	difference := g.addBias(a, b)
 	for i := range difference {
+		requireInteger(b[i])
 		difference[i].value = g.subtract(difference[i].value, b[i].value)
+		difference[i].offset -= b[i].offset
 	}
 	return difference
 }
 
+// blendElements takes results of carry.
 func (g *graph) blendElements(ifClear, ifSet element) element {
 	e := make(element, len(ifSet))
 	for i := range e {
-		e[i] = limb{g.blend(ifClear[i].value, ifSet[i].value), max(ifClear[i].bound, ifSet[i].bound)}
+		e[i] = limb{value: g.blend(ifClear[i].value, ifSet[i].value), bound: max(ifClear[i].bound, ifSet[i].bound), isFloat: ifSet[i].isFloat}
 	}
 	return e
 }
 
-func (g *graph) splitLimb(l limb, width uint8) (low, high limb) {
-	mask := uint64(1)<<width - 1
-	high = limb{g.shift(opShiftRight, l.value, width), l.bound >> width}
-	return limb{g.apply(opAnd, g.getConstant(mask), l.value), mask}, high
+func (g *graph) splitLimb(l limb) (low, high limb) {
+	l = g.applyOffset(l)
+	high = limb{value: g.shift(opShiftRight, l.value, limbBits), bound: l.bound >> limbBits}
+	return limb{value: g.apply(opAnd, g.getConstant(limbMask), l.value), bound: limbMask}, high
 }
 
 // carryWords moves the excess of each of five words one word up, all in parallel.
 func (g *graph) carryWords(a element) element {
 	e, excess := make(element, limbCount), make(element, limbCount)
 	for i := range a {
-		e[i], excess[i] = g.splitLimb(a[i], limbBits)
+		e[i], excess[i] = g.splitLimb(a[i])
 	}
 	e[0] = g.addTimes19(e[0], excess[limbCount-1])
 	for i := 1; i < limbCount; i++ {
@@ -162,12 +186,12 @@ func (g *graph) canonicalize(a element) element {
 	// e is below 2p, so the quotient e/p is the carry out of e+19.
 	quotient := g.getConstantLimb(19)
 	for i := range e {
-		_, quotient = g.splitLimb(g.addLimbs(e[i], quotient), limbBits)
+		_, quotient = g.splitLimb(g.addLimbs(e[i], quotient))
 	}
 	e[0] = g.addTimes19(e[0], quotient)
 	var excess limb
 	for i := range e {
-		e[i], excess = g.splitLimb(g.addLimbs(excess, e[i]), limbBits)
+		e[i], excess = g.splitLimb(g.addLimbs(excess, e[i]))
 	}
 	return e
 }

@@ -35,12 +35,16 @@ var (
 	opMultiplyHigh = &opcode{emit: build.VPMADD52HUQ, emitBroadcast: build.VPMADD52HUQ_BCST, latency: 4, isMultiply: true, isCommutative: true}
 
 	// Only the AVX2 kernels use these.
-	opShiftLeft  = &opcode{emit: build.VPSLLQ}
-	opXor        = &opcode{emit: adaptBinary(build.VPXOR), isCommutative: true}
-	opMultiply32 = &opcode{emit: build.VPMULUDQ, isCommutative: true}
-	opPermute32  = &opcode{emit: build.VPERMD}
+	opShiftLeft        = &opcode{emit: build.VPSLLQ, latency: 2}
+	opXor              = &opcode{emit: adaptBinary(build.VPXOR), latency: 2, isCommutative: true}
+	opMultiply32       = &opcode{emit: build.VPMULUDQ, latency: 3, isCommutative: true}
+	opPermute32        = &opcode{emit: build.VPERMD, latency: 5}
+	opAddFloat         = &opcode{emit: build.VADDPD, latency: 3, isCommutative: true}
+	opSubtractFloat    = &opcode{emit: build.VSUBPD, latency: 3}
+	opMultiplyAdd      = &opcode{emit: build.VFMADD231PD, latency: 4, isMultiply: true, isCommutative: true}
+	opMultiplySubtract = &opcode{emit: build.VFMSUB231PD, latency: 4, isMultiply: true, isCommutative: true}
 	// The last source of opBlendBySign is the mask.
-	opBlendBySign = &opcode{emit: func(o ...operand.Op) { build.VBLENDVPD(o[2], o[0], o[1], o[3]) }}
+	opBlendBySign = &opcode{emit: func(o ...operand.Op) { build.VBLENDVPD(o[2], o[0], o[1], o[3]) }, latency: 2}
 
 	opLoadHalves  = &opcode{latency: 10}
 	opStoreHalves = &opcode{latency: 1}
@@ -87,15 +91,12 @@ func (n *node) isStore() bool { return n.opcode == opStore || n.opcode == opStor
 
 // instructionSet holds the operations that IFMA and AVX2 implement differently.
 type instructionSet interface {
-	// getWordBound returns what holds in place of storedBound or carriedBound.
-	getWordBound(bound uint64) uint64
-	// unpack converts five words in the memory format to limbs, and pack converts back.
-	unpack(words []*node, bound uint64) element
-	pack(e element) element
-	// carry prepares a for multiply, square or multiplySmall.
+	// carry returns a as an operand of multiply, square or multiplySmall.
 	carry(a element) element
-	// finishProduct marks a product that no addition follows, so that AVX2 carries it while it is in registers.
-	finishProduct(a element) element
+	// newOperand takes the words of a result of carry, and getConstantOperand five words below 2^51.
+	newOperand(words []*node) element
+	getConstantOperand(words []uint64) element
+	addConstant(l limb, constant uint64) limb
 	multiply(a, b element) element
 	square(a element) element
 	multiplySmall(a element, factor uint64) element

@@ -12,11 +12,19 @@ const multiplierBound = 1<<52 - 1
 // ifma computes on eight lanes. Its limbs are the words of the memory format, and its mask is K1.
 type ifma struct{ *graph }
 
-func (ifma) getWordBound(bound uint64) uint64           { return bound }
-func (ifma) unpack(words []*node, bound uint64) element { return newElement(words, bound) }
-func (ifma) pack(e element) element                     { return e }
-func (ifma) finishProduct(a element) element            { return a }
-func (g ifma) carry(a element) element                  { return g.carryWords(a) }
+func (g ifma) carry(a element) element        { return g.carryWords(a) }
+func (ifma) newOperand(words []*node) element { return newElement(words, carriedBound) }
+
+func (g ifma) getConstantOperand(words []uint64) (e element) {
+	for _, word := range words {
+		e = append(e, g.getConstantLimb(word))
+	}
+	return e
+}
+
+func (g ifma) addConstant(l limb, constant uint64) limb {
+	return g.addLimbs(l, g.getConstantLimb(constant))
+}
 
 func (g ifma) addTimes19(sum, a limb) limb {
 	return g.accumulateProduct(opMultiplyLow, sum, a, g.getConstantLimb(19))
@@ -38,7 +46,7 @@ func (g ifma) accumulateProduct(op *opcode, sum, a, b limb) limb {
 		}
 		bound = low
 	}
-	return limb{g.accumulate(op, sum.value, a.value, b.value), addBounds(sum.bound, bound)}
+	return limb{value: g.accumulate(op, sum.value, a.value, b.value), bound: addBounds(sum.bound, bound)}
 }
 
 // productTerm is half of a limb product, counted 2^doublings times.
@@ -87,7 +95,7 @@ func (g ifma) reduceProduct(p *product) element {
 			continue
 		}
 		requireBound(upper.bound, (1<<64-1)/19)
-		e[i] = g.addLimbs(e[i], limb{g.apply(opMultiply64, g.getConstant(19), upper.value), 19 * upper.bound})
+		e[i] = g.addLimbs(e[i], limb{value: g.apply(opMultiply64, g.getConstant(19), upper.value), bound: 19 * upper.bound})
 	}
 	return e
 }

@@ -65,7 +65,7 @@ func (k *kernel) getLaneCount() int {
 func (k *kernel) emitGraph() {
 	nodes := removeDeadNodes(k.nodes)
 	if k.isAVX2 {
-		nodes = scheduleOnDemand(nodes)
+		nodes = scheduleNodes(scheduleOnDemand(nodes), *avx2Lookahead)
 	} else {
 		nodes = scheduleNodes(nodes, *lookahead)
 	}
@@ -93,7 +93,8 @@ func (k *kernel) emitDispatch(emitBody func()) {
 	emitReturn()
 }
 
-// generateKernel emits a function whose AVX2 body runs once for each half of the lanes.
+// generateKernel emits a function whose AVX2 body runs once for each half of the lanes, or
+// halfCount times if that is among the integers.
 func generateKernel(name, pointers, integers string, buildBody func(*kernel)) {
 	k := beginKernel(name, pointers, integers)
 	k.emitDispatch(func() {
@@ -103,7 +104,11 @@ func generateKernel(name, pointers, integers string, buildBody func(*kernel)) {
 			return
 		}
 		remainingCount := build.GP64()
-		build.MOVQ(operand.U32(laneCount/avx2LaneCount), remainingCount)
+		if strings.Contains(integers, "halfCount") {
+			build.Load(build.Param("halfCount"), remainingCount)
+		} else {
+			build.MOVQ(operand.U32(laneCount/avx2LaneCount), remainingCount)
+		}
 		build.Label("next_half")
 		buildBody(k)
 		k.emitGraph()

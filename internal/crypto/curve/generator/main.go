@@ -18,9 +18,11 @@ import (
 
 var lookahead = flag.Int("lookahead", 256, "IFMA instructions that the scheduler may reorder; 1 keeps program order")
 
+var avx2Lookahead = flag.Int("avx2-lookahead", 8, "the same for AVX2")
+
 func generateFieldOperation(name string, compute func(g *graph, a, b element) element) {
 	generateKernel(name, "out, a, b", "", func(k *kernel) {
-		k.storeElements(k.pointers["out"], storedBound, compute(k.graph, k.loadElement(k.pointers["a"]), k.loadElement(k.pointers["b"])))
+		k.storeElements(k.pointers["out"], compute(k.graph, k.loadElement(k.pointers["a"]), k.loadElement(k.pointers["b"])))
 	})
 }
 
@@ -40,11 +42,11 @@ func buildSquarings(k *kernel, offsets ...int) {
 	}
 	for range 5 {
 		for i := range elements {
-			elements[i] = k.finishProduct(k.square(k.carry(elements[i])))
+			elements[i] = k.square(k.carry(elements[i]))
 		}
 	}
 	for i, offset := range offsets {
-		k.storeElements(k.pointers["out"].Offset(offset), storedBound, elements[i])
+		k.storeElements(k.pointers["out"].Offset(offset), elements[i])
 	}
 }
 
@@ -80,8 +82,11 @@ func buildLadderStep(k *kernel) {
 	}
 	state := k.pointers["state"]
 	load := func(index int) element { return k.loadElement(state.Offset(index * elementBytes)) }
-	u := k.unpack(loadWords(k.pointers["u"], loadVector), carriedBound)
-	k.storeElements(state, storedBound, k.stepLadder(u, load(0), load(1), load(2), load(3))...)
+	u := newElement(loadWords(k.pointers["u"], loadVector), carriedBound)
+	if k.isAVX2 {
+		u = k.carry(u)
+	}
+	k.storeElements(state, k.stepLadder(u, load(0), load(1), load(2), load(3))...)
 }
 
 func generatePointOperations() {
@@ -93,14 +98,14 @@ func generatePointOperations() {
 	})
 	generateKernel("precomputePoint", "out, x, y", "", func(k *kernel) {
 		q := k.precompute(k.loadElement(k.pointers["x"]), k.loadElement(k.pointers["y"]))
-		k.storeElements(k.pointers["out"], carriedBound, q.sum, q.difference, q.product)
+		k.storeOperands(k.pointers["out"], q.sum, q.difference, q.product)
 	})
 }
 
 // loadPrecomputed calls load with the offset of each word of a precomputed point.
 func (k *kernel) loadPrecomputed(address operand.Mem, load func(operand.Mem) *node) precomputedPoint {
 	get := func(index int) element {
-		return k.unpack(loadWords(address.Offset(index*elementBytes), load), carriedBound)
+		return k.newOperand(loadWords(address.Offset(index*elementBytes), load))
 	}
 	return precomputedPoint{get(0), get(1), get(2)}
 }
@@ -144,7 +149,7 @@ func buildAddToBuckets(k *kernel) {
 	}
 	q := k.loadPrecomputed(points, loadBroadcast)
 	sum := k.addPrecomputed(k.gatherPoint(lanes), q, true)
-	k.scatterWords(lanes, k.listWords(storedBound, sum.x, sum.y, sum.z, sum.t))
+	k.scatterWords(lanes, k.listWords(sum.x, sum.y, sum.z, sum.t))
 	k.emitGraph()
 	build.ADDQ(operand.U8(8), points.Base)
 	build.ADDQ(operand.U8(8), digits.Base)
@@ -165,12 +170,12 @@ func buildAddBucketRow(k *kernel) {
 func main() {
 	flag.Parse()
 	build.ConstraintExpr("!purego")
-	generateFieldOperation("addElements", func(g *graph, a, b element) element { return g.carry(g.addElements(a, b)) })
-	generateFieldOperation("subtractElements", func(g *graph, a, b element) element { return g.carry(g.subtractElements(a, b)) })
+	generateFieldOperation("addElements", func(g *graph, a, b element) element { return g.carryWords(g.addElements(a, b)) })
+	generateFieldOperation("subtractElements", func(g *graph, a, b element) element { return g.carryWords(g.subtractElements(a, b)) })
 	generateFieldOperation("multiplyElements", func(g *graph, a, b element) element { return g.multiply(g.carry(a), g.carry(b)) })
 	generateKernel("canonicalize", "out, a", "", buildCanonicalize)
 	generateSquarings()
-	generateKernel("stepLadder", "state, u, swapBits", "bit", buildLadderStep)
+	generateKernel("stepLadder", "state, u, swapBits", "bit, halfCount", buildLadderStep)
 	generatePointOperations()
 	generateKernel("addTableEntry", "p, table, indexes", "", buildAddTableEntry)
 	generateKernel("addToBuckets", "buckets, points, digits", "", buildAddToBuckets)

@@ -26,29 +26,26 @@ func (g *graph) loadPoint(address operand.Mem) point {
 }
 
 func (g *graph) storePoint(address operand.Mem, p point) {
-	g.storeElements(address, storedBound, p.x, p.y, p.z, p.t)
+	g.storeElements(address, p.x, p.y, p.z, p.t)
 }
 
 func (g *graph) gatherPoint(lanes []operand.Mem) point {
 	words := g.gatherWords(lanes, pointWordCount)
-	get := func(index int) element { return g.unpack(words[index*limbCount:], storedBound) }
+	get := func(index int) element { return newElement(words[index*limbCount:], storedBound) }
 	return point{get(0), get(1), get(2), get(3)}
 }
 
 // getDoubleD returns twice the curve constant d = -121665/121666.
 func (g *graph) getDoubleD() element {
-	e := make(element, limbCount)
-	if g.isAVX2 {
-		e = make(element, narrowLimbCount)
-	}
 	modulus := new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 255), big.NewInt(19))
 	value := new(big.Int).ModInverse(big.NewInt(121666), modulus)
 	value.Mul(value, big.NewInt(-2*121665)).Mod(value, modulus)
-	for i := range e {
-		e[i] = g.getConstantLimb(new(big.Int).And(value, big.NewInt(1<<e.getWidth(i)-1)).Uint64())
-		value.Rsh(value, uint(e.getWidth(i)))
+	words := make([]uint64, limbCount)
+	for i := range words {
+		words[i] = new(big.Int).And(value, big.NewInt(limbMask)).Uint64()
+		value.Rsh(value, limbBits)
 	}
-	return e
+	return g.getConstantOperand(words)
 }
 
 func (g *graph) precompute(x, y element) precomputedPoint {
@@ -58,8 +55,7 @@ func (g *graph) precompute(x, y element) precomputedPoint {
 
 // combineFactors returns the point (ef : gh : fg : eh) from carried factors.
 func (g *graph) combineFactors(e, f, gFactor, h element) point {
-	multiply := func(a, b element) element { return g.finishProduct(g.multiply(a, b)) }
-	return point{x: multiply(e, f), y: multiply(gFactor, h), z: multiply(f, gFactor), t: multiply(e, h)}
+	return point{x: g.multiply(e, f), y: g.multiply(gFactor, h), z: g.multiply(f, gFactor), t: g.multiply(e, h)}
 }
 
 // finishAddition takes the intermediate values A to D of the addition formula.
@@ -115,10 +111,10 @@ func (g *graph) stepLadder(x1, x2, z2, x3, z3 element) []element {
 	e := g.carry(g.subtractElements(aa, bb))
 	differenceSquared := g.square(difference)
 	scaledE := g.addElements(aa, g.multiplySmall(e, 121665))
-	x3 = g.finishProduct(g.square(sum))
+	x3 = g.square(sum)
 	carriedSquare, carriedScaledE := g.carry(differenceSquared), g.carry(scaledE)
-	x2 = g.finishProduct(g.multiply(g.carry(aa), g.carry(bb)))
-	z3 = g.finishProduct(g.multiply(carriedSquare, x1))
-	z2 = g.finishProduct(g.multiply(e, carriedScaledE))
+	x2 = g.multiply(g.carry(aa), g.carry(bb))
+	z3 = g.multiply(carriedSquare, x1)
+	z2 = g.multiply(e, carriedScaledE)
 	return []element{x2, z2, x3, z3}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bilvana/mixledger/client/outbox"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/lab/netem"
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -13,7 +14,6 @@ import (
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/route"
 	"github.com/bilvana/mixledger/internal/mixnet/onion"
-	"github.com/bilvana/mixledger/internal/wallet/outbox"
 )
 
 const (

@@ -24,8 +24,8 @@ const never = time.Duration(math.MaxInt64 / 4)
 // warmupFrames are not counted: an always-online phone has settled estimates.
 const warmupFrames = 20
 
-// restartSlots is how long a phone remembers its missed slots: it is restarted once a day.
-const restartSlots = 8640
+// relaunchSlots is how long a phone remembers its missed slots: it is restarted once a day.
+const relaunchSlots = 8640
 
 var (
 	// phoneProfiles gives the link of phone i at index i / LayerSize mod 10: the shares of the design point.
@@ -95,7 +95,7 @@ func measureLink(profileName string, loss Loss, frameCount int, seed uint64, cre
 		boundary := time.Duration(index+warmupFrames+1) * parameters.BlockInterval
 		// The floor is the lowest that a client draws.
 		slot, lead := uint64(index+warmupFrames+1), max(s.link.ComputeLead(), parameters.BlockInterval*62/1000)
-		if slot%restartSlots == 0 {
+		if slot%relaunchSlots == 0 {
 			extension = route.LeadExtension{}
 		}
 		if extension.IsActive(slot - 1) {

@@ -21,8 +21,8 @@ const (
 
 	paymentCount = WeekCount * PaymentsPerWeek
 	slotCount    = WeekCount * 7 * 24 * 360
-	// packetsPerCheck leave before the wallet uses the first answer.
-	packetsPerCheck = 2
+	// packetsPerQuery leave before the wallet uses the first answer.
+	packetsPerQuery = 2
 	// guardSampleCount accounts are drawn for each QueryResult.
 	guardSampleCount = 10_000
 )
@@ -72,8 +72,8 @@ type PaymentResult struct {
 
 // QueryResult is for accounts that check their balance and make no direct payment.
 type QueryResult struct {
-	Phones        string `json:"phones"`
-	ChecksPerWeek int    `json:"checks_per_week"`
+	Phones         string `json:"phones"`
+	QueriesPerWeek int    `json:"checks_per_week"`
 	// MixCount exits are the adversary's.
 	MixCount int `json:"mix_count"`
 	// FreshExits and Guard are the shares of accounts whose phone those exits name, if each query draws its exit and in the product.
@@ -90,10 +90,10 @@ func Run(scale Scale) *Report {
 	mixCounts := slices.Compact([]int{1, max(scale.LayerSize/10, 1)})
 	for _, kind := range observedKinds {
 		for index, mixCount := range mixCounts {
-			for _, checksPerWeek := range []int{1, 7} {
+			for _, queriesPerWeek := range []int{1, 7} {
 				a := newAttack(scale, kind)
-				samples := a.drawGuardSamples(mixCount, checksPerWeek, random)
-				result := a.attackQueries(mixCount, checksPerWeek, samples)
+				samples := a.drawGuardSamples(mixCount, queriesPerWeek, random)
+				result := a.attackQueries(mixCount, queriesPerWeek, samples)
 				if report.Queries = append(report.Queries, result); index == len(mixCounts)-1 {
 					report.Routes = append(report.Routes, a.compareRoutes(result, samples)...)
 				}

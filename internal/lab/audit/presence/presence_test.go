@@ -40,7 +40,7 @@ func TestGuardBoundsTheAccountsThatExitsName(t *testing.T) {
 	report := Run(Scale{Phones: 60_000, LayerSize: 80, Seed: 1})
 	for mixCount, maxShare := range map[int]float64{1: 0.04, 8: 0.25} {
 		result := report.Queries[slices.IndexFunc(report.Queries, func(r QueryResult) bool {
-			return r.Phones == "online 0.15%" && r.ChecksPerWeek == 7 && r.MixCount == mixCount
+			return r.Phones == "online 0.15%" && r.QueriesPerWeek == 7 && r.MixCount == mixCount
 		})]
 		if result.Guard > maxShare || result.Guard < float64(mixCount)/80 || result.FreshExits < 0.8 {
 			t.Errorf("%+v: expected at most %v with the guard, and at least 0.8 without", result, maxShare)
@@ -70,7 +70,7 @@ func TestNormalTopOneMatchesClosedForms(t *testing.T) {
 func TestRelayedCoverHidesChecksAtLittleCost(t *testing.T) {
 	var product RouteResult
 	for _, result := range Run(Scale{Phones: 60_000, LayerSize: 80, Seed: 1}).Routes {
-		switch isExposed := result.Phones == "online 3%" && result.ChecksPerWeek == 7; result.Design {
+		switch isExposed := result.Phones == "online 3%" && result.QueriesPerWeek == 7; result.Design {
 		case RelayedCover:
 			product = result
 		case DirectGuard:

@@ -19,12 +19,12 @@ type guardSample struct {
 }
 
 // drawGuardSamples draws accounts, each of whose checks goes to the first exit in its order that is not down.
-func (a attack) drawGuardSamples(mixCount, checksPerWeek int, random *rand.Rand) []guardSample {
+func (a attack) drawGuardSamples(mixCount, queriesPerWeek int, random *rand.Rand) []guardSample {
 	samples := make([]guardSample, guardSampleCount)
 	for index := range samples {
 		order := random.Perm(a.LayerSize)
 		samples[index].runsGuard = order[0] < mixCount
-		for range WeekCount * checksPerWeek {
+		for range WeekCount * queriesPerWeek {
 			rank := 0
 			for rank < len(order)-1 && random.Float64() < ExitFailureShare {
 				rank++
@@ -38,10 +38,10 @@ func (a attack) drawGuardSamples(mixCount, checksPerWeek int, random *rand.Rand)
 }
 
 // attackQueries is for mixCount malicious exits, each of which learns the account and the time of a check that reaches it.
-func (a attack) attackQueries(mixCount, checksPerWeek int, samples []guardSample) QueryResult {
-	result := QueryResult{Phones: a.name, ChecksPerWeek: checksPerWeek, MixCount: mixCount}
-	checkCount, mixShare := WeekCount*checksPerWeek, a.getMixShare(mixCount)
-	for seenCount, probability := range computeBinomial(checkCount, 1-math.Pow(1-mixShare, packetsPerCheck)) {
+func (a attack) attackQueries(mixCount, queriesPerWeek int, samples []guardSample) QueryResult {
+	result := QueryResult{Phones: a.name, QueriesPerWeek: queriesPerWeek, MixCount: mixCount}
+	checkCount, mixShare := WeekCount*queriesPerWeek, a.getMixShare(mixCount)
+	for seenCount, probability := range computeBinomial(checkCount, 1-math.Pow(1-mixShare, packetsPerQuery)) {
 		result.FreshExits += probability * a.intersectEvents(seenCount)
 	}
 	result.Guard = a.nameWithGuardCounts(samples, mixShare)

@@ -21,9 +21,9 @@ const (
 
 // RouteResult is for accounts that check their balance and never pay, against a tenth of the middles or of the exits.
 type RouteResult struct {
-	Design        RouteDesign `json:"design"`
-	Phones        string      `json:"phones"`
-	ChecksPerWeek int         `json:"checks_per_week"`
+	Design         RouteDesign `json:"design"`
+	Phones         string      `json:"phones"`
+	QueriesPerWeek int         `json:"checks_per_week"`
 	// Named is the share of accounts whose phone the exits name, with the online times.
 	Named float64 `json:"named"`
 	// SeenByMiddles and SeenByExits are the shares of an entry's phones whose checks it recognises with those mixes.
@@ -33,9 +33,9 @@ type RouteResult struct {
 
 // compareRoutes returns a result for each RouteDesign. product is that of attackQueries, and samples its input.
 func (a attack) compareRoutes(product QueryResult, samples []guardSample) (results []RouteResult) {
-	mixShare, queryCount := a.getMixShare(product.MixCount), WeekCount*product.ChecksPerWeek*packetsPerCheck
+	mixShare, queryCount := a.getMixShare(product.MixCount), WeekCount*product.QueriesPerWeek*packetsPerQuery
 	add := func(design RouteDesign, named, seenByMiddles, seenByExits float64) {
-		results = append(results, RouteResult{design, a.name, product.ChecksPerWeek, named, seenByMiddles, seenByExits})
+		results = append(results, RouteResult{design, a.name, product.QueriesPerWeek, named, seenByMiddles, seenByExits})
 	}
 	// An entry whose exits include the guard sees the checks in every design.
 	add(RelayedCover, product.Guard, 0, mixShare)

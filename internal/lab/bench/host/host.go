@@ -149,7 +149,7 @@ func (r *run) install() error {
 	r.result.Name, r.result.Start, r.result.ChainID = r.host.Name, r.cluster.Genesis.Time, r.cluster.Genesis.ID().String()
 	r.disk = newDiskReader(r.cluster)
 	for _, validator := range r.cluster.Validators {
-		m := &monitor{validator: validator, genesisTime: r.genesisTime, blockInterval: r.cluster.Genesis.Parameters.BlockInterval, counters: map[string]restartableCounter{}}
+		m := &monitor{validator: validator, genesisTime: r.genesisTime, blockInterval: r.cluster.Genesis.Parameters.BlockInterval, counters: map[string]resettableCounter{}}
 		r.targets = append(r.targets, &target{
 			Validator: validator, monitor: m, disk: r.disk,
 			partitions: map[int][]netip.AddrPort{}, degradations: map[int]labnode.Degradation{},

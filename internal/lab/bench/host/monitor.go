@@ -36,7 +36,7 @@ type monitor struct {
 	status     node.Status
 	statusJSON []byte
 	reachable  bool
-	counters   map[string]restartableCounter
+	counters   map[string]resettableCounter
 	// sentBytes and lateness, the histogram of mix departures, are those of the last observation.
 	sentBytes    [egress.ClassCount]uint64
 	lateness     egress.Histogram
@@ -46,8 +46,8 @@ type monitor struct {
 	lastBusyHeight uint64
 }
 
-// restartableCounter accumulates a counter that returns to 0 when its process restarts.
-type restartableCounter struct{ past, current uint64 }
+// resettableCounter accumulates a counter that returns to 0 when its process restarts.
+type resettableCounter struct{ past, current uint64 }
 
 // The counters that samples hold.
 const (
@@ -92,12 +92,12 @@ func (m *monitor) resetCounters() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for name, counter := range m.counters {
-		m.counters[name] = restartableCounter{past: counter.getTotal()}
+		m.counters[name] = resettableCounter{past: counter.getTotal()}
 	}
 	m.lateness, m.reachable = egress.Histogram{}, false
 }
 
-func (c restartableCounter) getTotal() uint64 { return c.past + c.current }
+func (c resettableCounter) getTotal() uint64 { return c.past + c.current }
 
 // run samples on a grid that all hosts share, and calls afterSample after each sample.
 func (m *monitor) run(ctx context.Context, afterSample func()) {
@@ -129,7 +129,7 @@ func (m *monitor) refreshStatus(ctx context.Context) {
 		return
 	}
 	for name, value := range listCounters(status) {
-		m.counters[name] = restartableCounter{m.counters[name].past, value}
+		m.counters[name] = resettableCounter{m.counters[name].past, value}
 	}
 	stages := status.Replica.Stages
 	if stages.TransactionCount > 0 {

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/bilvana/mixledger/client/connection"
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/wallet/connection"
 )
 
 // The causes of a lost slot that a packet's fate does not show.

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bilvana/mixledger/client/connection"
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/wallet/connection"
 )
 
 func TestLostSlotsHaveTheirPacketsCauses(t *testing.T) {

@@ -21,7 +21,7 @@ const (
 	eventGoOffline
 	eventCrash
 	eventGoOnline
-	eventRestart
+	eventRelaunch
 	eventOffer
 	eventQuery
 )
@@ -72,7 +72,7 @@ func (w *worker) appendCrashes(events []event, faultIndex int) []event {
 		start := fault.ComputeStart(rank)
 		events = append(events, event{start, eventCrash, account})
 		if fault.Duration > 0 {
-			events = append(events, event{start + fault.Duration.Duration(), eventRestart, account})
+			events = append(events, event{start + fault.Duration.Duration(), eventRelaunch, account})
 		}
 	}
 	return events
@@ -144,7 +144,7 @@ func (w *worker) applyEvent(e event) error {
 		return p.client.RequestBalance()
 	case eventCrash:
 		p.crashCount++
-	case eventRestart:
+	case eventRelaunch:
 		p.crashCount--
 	default:
 		p.isOffline = e.kind == eventGoOffline

@@ -67,8 +67,8 @@ type Phones struct {
 	StoreCommitMs float64 `toml:"store_commit_ms"`
 	// MeanQueryInterval is the mean time between one phone's balance checks, or 0 for none.
 	MeanQueryInterval Seconds `toml:"mean_query_interval_s"`
-	// ChecksBalanceFirst makes each phone check its balance once, when it first connects.
-	ChecksBalanceFirst bool `toml:"checks_balance_first,omitempty"`
+	// QueriesBalanceFirst makes each phone check its balance once, when it first connects.
+	QueriesBalanceFirst bool `toml:"checks_balance_first,omitempty"`
 	// SellerCount phones, the first ones, ask for their incoming payments as during an open sale.
 	SellerCount int `toml:"sellers,omitempty"`
 }

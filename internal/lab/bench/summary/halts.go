@@ -1,6 +1,13 @@
 package summary
 
-import "fmt"
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/bilvana/mixledger/internal/lab/bench/record"
+	"github.com/bilvana/mixledger/internal/lab/bench/scenario"
+)
 
 // haltSlotCount is the number of slots without a block from which the chain counts as halted.
 const haltSlotCount = 3
@@ -88,4 +95,36 @@ func (input *Input) findHaltHeight(before, after Block) uint64 {
 		}
 	}
 	return height
+}
+
+// summarizeOutsideHalts omits the payments offered from beforeFaultMs before each fault of at least a third of the
+// validators until its backlog is gone, which is when 99% of those offered during the fault have an outcome. The scenario
+// selects the faults, so a halt with another cause is not omitted. The result is zero without such a fault.
+func (input *Input) summarizeOutsideHalts() Group {
+	var omitted [][2]int64
+	for _, fault := range input.Scenario.Faults {
+		if fault.Action == scenario.ActionCrashPhones || 3*fault.Count < input.Scenario.Validators.Count {
+			continue
+		}
+		atMs, endMs := fault.At.Duration().Milliseconds(), int64(math.MaxInt64)
+		backlog := selectWindow(input.Payments, atMs, fault.ComputeEnd().Milliseconds())
+		var outcomesMs []int64
+		for _, payment := range backlog {
+			if payment.FinalMs != nil {
+				outcomesMs = append(outcomesMs, *payment.FinalMs)
+			}
+		}
+		if clearedMs := computeLatency(outcomesMs, len(backlog)).P99; clearedMs != nil {
+			endMs = *clearedMs
+		}
+		omitted = append(omitted, [2]int64{atMs - beforeFaultMs, endMs})
+	}
+	if len(omitted) == 0 {
+		return Group{}
+	}
+	return summarizeGroup(input.Payments, func(payment *record.Payment) bool {
+		return !slices.ContainsFunc(omitted, func(period [2]int64) bool {
+			return period[0] <= payment.OfferedMs && payment.OfferedMs < period[1]
+		})
+	})
 }

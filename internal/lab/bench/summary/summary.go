@@ -74,6 +74,8 @@ type Summary struct {
 	IdleSellers SellerWait    `json:"idle_seller_wait,omitzero"`
 	Faults      []FaultWindow `json:"faults"`
 	Halts       []Halt        `json:"halts"`
+	// OutsideHalts omits the payments around the faults that leave no quorum.
+	OutsideHalts Group `json:"outside_halts,omitzero"`
 	Usage
 	PhoneBytesPerHour float64 `json:"phone_bytes_per_hour"`
 	PhoneCPUCores     float64 `json:"phone_cpu_cores"`
@@ -122,6 +124,7 @@ func Build(input Input) *Summary {
 		Breakdown:       input.measureBreakdown(),
 		BlockInterval:   measureBlockInterval(input.Blocks),
 	}
+	s.OutsideHalts = input.summarizeOutsideHalts()
 	for link := range input.Scenario.Phones.Links {
 		s.Links[link] = summarizeGroup(payments, func(p *record.Payment) bool { return p.Link == link })
 		s.PhoneLeads[link] = computeSpread(input.PhoneLeadsMs[link])
@@ -176,6 +179,9 @@ func (s *Summary) String() string {
 	}
 	for _, halt := range s.Halts {
 		fmt.Fprintln(&text, halt)
+	}
+	if s.OutsideHalts.Offered > 0 {
+		printGroup("outside halts and their backlogs", s.OutsideHalts)
 	}
 	fmt.Fprintf(&text, "outcomes:   %d confirmed, %d rejected, in %d signed transactions\n", s.Confirmed, s.Rejected, s.SignedTransactions)
 	fmt.Fprintf(&text, "blocks:     interval p50 %.2f s, max %.2f s\n", s.BlockInterval.P50/1000, s.BlockInterval.Max/1000)

@@ -15,9 +15,10 @@ import (
 // Two validators each use 0.1 core, and 1 core from 20 s to 80 s.
 func buildInput() Input {
 	input := Input{SlotMs: 10_000, PhoneBytes: 500, PhoneOnlineHours: 0.5, Scenario: &scenario.Scenario{
-		Phones: scenario.Phones{Links: map[string]float64{"3g": 1}},
-		Phases: []scenario.Phase{{Duration: 10}, {Duration: 90}},
-		Faults: []scenario.Fault{{At: 30, Action: scenario.ActionKill}},
+		Validators: scenario.Validators{Count: 2},
+		Phones:     scenario.Phones{Links: map[string]float64{"3g": 1}},
+		Phases:     []scenario.Phase{{Duration: 10}, {Duration: 90}},
+		Faults:     []scenario.Fault{{At: 30, Action: scenario.ActionKill}},
 	}}
 	for i := range int64(1000) {
 		input.Payments = append(input.Payments, record.Payment{Link: "3g", OfferedMs: i * 100, FinalMs: new(i*101 + 1), Status: record.StatusConfirmed})
@@ -82,6 +83,28 @@ func TestBacklogIsGoneWhenOverduePaymentsHaveOutcomes(t *testing.T) {
 	faults := Build(input).Faults
 	if first, second := faults[0].Backlog.String(), faults[1].Backlog.String(); first != "backlog 300, gone 23 s after healing" || second != "backlog 51, never gone" {
 		t.Errorf("the backlogs are %q and %q", first, second)
+	}
+}
+
+func TestOutsideHaltsOmitsOnlyFaultsOfAThirdAndTheirBacklogs(t *testing.T) {
+	input := buildInput()
+	input.Scenario.Validators.Count = 9
+	input.Scenario.Faults = []scenario.Fault{
+		{At: 30, Action: scenario.ActionPartition, Count: 3, Duration: 10},
+		{At: 80, Action: scenario.ActionKill, Count: 2, Duration: 5},
+		{At: 80, Action: scenario.ActionCrashPhones, Count: 100, Duration: 5},
+	}
+	for i := 250; i < 400; i++ {
+		input.Payments[i].FinalMs = new(int64(62_500))
+	}
+	input.Payments[399].FinalMs = new(int64(95_000))
+	// The omitted payments are those from 10 s to 62.5 s.
+	if offered := Build(input).OutsideHalts.Offered; offered != 475 {
+		t.Errorf("OutsideHalts.Offered is %d, expected 475", offered)
+	}
+	input.Scenario.Faults = input.Scenario.Faults[1:]
+	if offered := Build(input).OutsideHalts.Offered; offered != 0 {
+		t.Errorf("OutsideHalts.Offered is %d without a halt, expected 0", offered)
 	}
 }
 

@@ -51,6 +51,9 @@ func (m mutation) buildSimulator(ctx context.Context, outputDirectory string) (s
 	return executablePath, nil
 }
 
+// A batch has at least minBatchSize seeds, and later ones a quarter of those before, which bounds the work after a detection.
+const minBatchSize = 16
+
 var violationCountPattern = regexp.MustCompile(`(?m)^ *\d+  violation: .*$`)
 
 type mutateCommand struct {
@@ -68,22 +71,37 @@ func (c *mutateCommand) findDetection(m mutation, report []byte) []byte {
 	return regexp.MustCompile(`(?m)^seed \d+: (` + kinds + `) .*$`).Find(report)
 }
 
+// seedBatch is the range of seeds of one process.
+type seedBatch struct{ first, count uint64 }
+
+// listBatches returns m's known seed, if it is in the range, and then the whole range in batches of growing size.
+func (c *mutateCommand) listBatches(m mutation) (batches []seedBatch) {
+	if c.AllSeeds {
+		return []seedBatch{{c.First, c.Count}}
+	}
+	if seed, isKnown := knownSeeds[m.name]; isKnown && seed >= c.First && seed-c.First < c.Count {
+		batches = append(batches, seedBatch{seed, 1})
+	}
+	for offset := uint64(0); offset < c.Count; {
+		count := min(max(minBatchSize, offset/4), c.Count-offset)
+		batches = append(batches, seedBatch{c.First + offset, count})
+		offset += count
+	}
+	return batches
+}
+
 // runMutant runs batches of seeds until one detects m, and returns that batch's report.
 func (c *mutateCommand) runMutant(ctx context.Context, m mutation, executablePath string) (report, detection []byte) {
-	batchSize, hasBlackouts := uint64(200), c.Blackouts || strings.HasPrefix(m.name, blackoutMutationPrefix)
-	if hasBlackouts {
-		batchSize = 16 // These runs are long.
-	}
-	if c.AllSeeds {
-		batchSize = c.Count
-	}
-	for offset := uint64(0); offset < c.Count && detection == nil && ctx.Err() == nil; offset += batchSize {
+	for _, batch := range c.listBatches(m) {
 		// The exit status is non-zero whenever a seed fails, so the report decides.
-		report, _ = exec.CommandContext(ctx, executablePath, "run", "--first", strconv.FormatUint(c.First+offset, 10),
-			"--count", strconv.FormatUint(min(batchSize, c.Count-offset), 10), "--forks-only="+strconv.FormatBool(c.ForksOnly),
-			"--stalls-only="+strconv.FormatBool(c.StallsOnly), "--blackouts="+strconv.FormatBool(hasBlackouts),
+		report, _ = exec.CommandContext(ctx, executablePath, "run", "--first", strconv.FormatUint(batch.first, 10),
+			"--count", strconv.FormatUint(batch.count, 10), "--forks-only="+strconv.FormatBool(c.ForksOnly),
+			"--stalls-only="+strconv.FormatBool(c.StallsOnly),
+			"--blackouts="+strconv.FormatBool(c.Blackouts || strings.HasPrefix(m.name, blackoutMutationPrefix)),
 			"--wipes-after-restart="+strconv.FormatBool(c.WipesAfterRestart || m.name == horizonsMutationName)).Output()
-		detection = c.findDetection(m, report)
+		if detection = c.findDetection(m, report); detection != nil || ctx.Err() != nil {
+			break
+		}
 	}
 	return report, detection
 }

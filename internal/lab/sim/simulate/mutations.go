@@ -104,3 +104,15 @@ var mutations = []mutation{
 			"s.verifyWitness(reply.Witness, nil)"},
 	}},
 }
+
+// knownSeeds holds, by name, a seed that has detected each of the mutations that few seeds detect. It runs first. Any
+// change of the replica's messages alters every run, and the search then starts from the first seed: copy its result here.
+var knownSeeds = map[string]uint64{
+	"stale validator needs no intact third":                        3421,
+	"unchecked quorum confirms a disk":                             106,
+	blackoutMutationPrefix + "three-quarters are a supermajority":  60,
+	blackoutMutationPrefix + "unknown identity counts as original": 61,
+	"later roster is not looked up":                                1776,
+	"claims lead into a restart round":                             128,
+	"witness of an unknown roster is dropped":                      3700,
+}

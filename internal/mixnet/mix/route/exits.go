@@ -17,33 +17,33 @@ const HaltSlots = 3
 //
 // An entry that withholds replies makes a payment be resent dozens of times, and fresh exits would soon include one that
 // colludes with it. So after MaxFreshExits unanswered packets the exit is pinned. It is replaced only on evidence that it
-// is at fault: a reply to cover through another exit. That cover is a probe, or a check, which takes the place of a
+// is at fault: a reply to cover through another exit. That cover is a probe, or an exit test, which takes the place of a
 // random half of the other packets. The entry can recognise neither, so each reply that it releases ends the payment
 // with probability 1/2 or more, and the number of exits that see it does not depend on how many replies are withheld.
 type ExitSelector struct {
-	// exit is that of the latest packet that was no check, if hasExit.
+	// exit is that of the latest packet that was no exit test, if hasExit.
 	exit            chain.ValidatorID
 	hasExit         bool
 	unansweredCount int
 	hasCoverReply   bool
 }
 
-// IsPinned reports whether the next packet keeps the exit of the previous one, or is a check.
+// IsPinned reports whether the next packet keeps the exit of the previous one, or is an exit test.
 func (s *ExitSelector) IsPinned() bool { return s.unansweredCount >= MaxFreshExits && !s.hasCoverReply }
 
-// BeginPacket precedes each payload packet, and reports whether it is a check, which is cover on a fresh route. That
-// needs mayCheck.
-func (s *ExitSelector) BeginPacket(mayCheck bool, random *rand.Rand) (isCheck bool) {
+// BeginPacket precedes each payload packet, and reports whether it is an exit test, which is cover on a fresh route. That
+// needs mayTestExit.
+func (s *ExitSelector) BeginPacket(mayTestExit bool, random *rand.Rand) (isExitTest bool) {
 	if !s.IsPinned() {
 		s.hasExit, s.hasCoverReply = false, false
-	} else if mayCheck && random.IntN(2) == 0 {
+	} else if mayTestExit && random.IntN(2) == 0 {
 		return true
 	}
 	s.unansweredCount++
 	return false
 }
 
-// SelectExit returns the exit of a packet that is no check.
+// SelectExit returns the exit of a packet that is no exit test.
 func (s *ExitSelector) SelectExit(view *chain.View, random *rand.Rand) chain.ValidatorID {
 	if mixes := view.ListMixes(); !s.hasExit || !mixes.Has(s.exit) || !slices.Contains(view.Roster.Layer(chain.LayerExit), s.exit) {
 		s.exit, s.hasExit = view.DrawMix(chain.LayerExit, random), true

@@ -15,7 +15,7 @@ const (
 	MaxLostProbes = 10
 	// AnsweredProbeWeight is what a reply takes off the entry's loss score, and a missing one adds 1. The phone leaves
 	// at MaxLossScore, so if fewer than a third are answered. With a third of the middles and exits faulty, an honest
-	// entry answers 44%, and one that forwards only what it knows to be a probe 21% (journal/bug-censoring-entry.md).
+	// entry answers 44%, and one that forwards only what it knows to be a probe 21% (journal/bugs/censoring-entry.md).
 	AnsweredProbeWeight = 2
 	MaxLossScore        = 32
 )

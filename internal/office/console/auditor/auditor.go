@@ -13,9 +13,9 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger/amount"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 	"github.com/bilvana/mixledger/internal/office/api"
 	"github.com/bilvana/mixledger/internal/office/console/page"
-	"github.com/bilvana/mixledger/internal/office/payout"
 	"github.com/bilvana/mixledger/internal/office/reconcile"
 )
 
@@ -129,7 +129,7 @@ func buildTable(archive *reconcile.Archive, period reconcile.Period, name, accou
 	case "balances":
 		return archive.BuildBalanceTable(period)
 	case "account":
-		account, err := payout.ParseAccount(accountText)
+		account, err := identifier.ParseAccount(accountText)
 		if err != nil {
 			return reconcile.Table{}, err
 		}

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/bilvana/mixledger/internal/enrolment"
 	"github.com/bilvana/mixledger/internal/office"
 	"github.com/bilvana/mixledger/internal/office/console/records"
-	"github.com/bilvana/mixledger/internal/office/enrolment"
 )
 
 // grantBatchSize bounds the work that a crash repeats. Each batch waits for a block.

@@ -24,9 +24,9 @@ func describeError(err error) string {
 		return remedyReplacer.Replace(err.Error())
 	}
 	lines := []string{"This repeats the rows or the name of an earlier payout. If its households are due again, choose it as repeated. Otherwise remove those rows."}
-	for _, repeat := range refusal.Uncovered {
+	for _, repeat := range refusal.Unacknowledged {
 		if repeat.NeedsName {
-			lines = append(lines, fmt.Sprintf("Rows that %q also pays: %d", cmp.Or(repeat.Name, fmt.Sprintf("id:%x", repeat.ID)), repeat.UncoveredRowCount))
+			lines = append(lines, fmt.Sprintf("Rows that %q also pays: %d", cmp.Or(repeat.Name, fmt.Sprintf("id:%x", repeat.ID)), repeat.UnacknowledgedRowCount))
 		}
 	}
 	return strings.Join(lines, "\n")

@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 
+	"github.com/bilvana/mixledger/internal/enrolment"
 	"github.com/bilvana/mixledger/internal/office"
 	"github.com/bilvana/mixledger/internal/office/api"
 	"github.com/bilvana/mixledger/internal/office/console/records"
-	"github.com/bilvana/mixledger/internal/office/enrolment"
 )
 
 // checkRequest sends a payout file to the approvers, or back to its author if the ledger would reject it.

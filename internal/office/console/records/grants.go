@@ -3,7 +3,7 @@ package records
 import (
 	"errors"
 
-	"github.com/bilvana/mixledger/internal/office/enrolment"
+	"github.com/bilvana/mixledger/internal/enrolment"
 )
 
 // Grant is the latest request of a household's phone. It is pending until it has a Code or a Problem.

@@ -9,6 +9,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 	"github.com/bilvana/mixledger/internal/office/payout"
 )
 
@@ -78,7 +79,7 @@ func (t *Tx) FindOrAddPayout(name string) (Payout, error) {
 	} else if len(name) > ledger.MaxPayoutNameSize || !utf8.ValidString(name) {
 		return Payout{}, fmt.Errorf("the payout's name must be at most %d bytes of UTF-8", ledger.MaxPayoutNameSize)
 	}
-	if err := t.execute(`INSERT OR IGNORE INTO payouts (name, ledger_id) VALUES (?, ?)`, name, payout.DeriveID(name).Append(nil)); err != nil {
+	if err := t.execute(`INSERT OR IGNORE INTO payouts (name, ledger_id) VALUES (?, ?)`, name, identifier.DerivePayoutID(name).Append(nil)); err != nil {
 		return Payout{}, err
 	}
 	return t.FindPayout(name)
@@ -86,7 +87,7 @@ func (t *Tx) FindOrAddPayout(name string) (Payout, error) {
 
 // FindPayout returns the payout that the ledger knows by name.
 func (t *Tx) FindPayout(name string) (Payout, error) {
-	return queryRow(t, (*Payout).listFields, selectPayout+`WHERE ledger_id = ?`, payout.DeriveID(name).Append(nil))
+	return queryRow(t, (*Payout).listFields, selectPayout+`WHERE ledger_id = ?`, identifier.DerivePayoutID(name).Append(nil))
 }
 
 // GetPayout returns the payout with id.

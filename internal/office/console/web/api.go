@@ -14,6 +14,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/amount"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 	"github.com/bilvana/mixledger/internal/office"
 	"github.com/bilvana/mixledger/internal/office/console/records"
 	"github.com/bilvana/mixledger/internal/office/payout"
@@ -220,7 +221,7 @@ func (c *call) deleteRow(tx *records.Tx, record records.Payout, _ apiBody) (any,
 func (c *call) listRows(tx *records.Tx, record records.Payout, _ apiBody) (_ any, err error) {
 	var firstAccount uint32
 	if cursor := c.request.URL.Query().Get("cursor"); cursor != "" {
-		if firstAccount, err = payout.ParseAccount(cursor); err != nil {
+		if firstAccount, err = identifier.ParseAccount(cursor); err != nil {
 			return nil, fmt.Errorf("cursor: %w", err)
 		}
 	}

@@ -10,9 +10,9 @@ import (
 	"net/http"
 	"unicode/utf8"
 
+	"github.com/bilvana/mixledger/internal/enrolment"
 	"github.com/bilvana/mixledger/internal/office/console/page"
 	"github.com/bilvana/mixledger/internal/office/console/records"
-	"github.com/bilvana/mixledger/internal/office/enrolment"
 	"github.com/bilvana/mixledger/internal/wallet"
 	"github.com/bilvana/mixledger/internal/wallet/qr"
 )

@@ -23,13 +23,13 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/crypto/token"
+	"github.com/bilvana/mixledger/internal/enrolment"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/office"
 	"github.com/bilvana/mixledger/internal/office/api/apitest"
 	"github.com/bilvana/mixledger/internal/office/console/approver"
 	"github.com/bilvana/mixledger/internal/office/console/jobs"
 	"github.com/bilvana/mixledger/internal/office/console/records"
-	"github.com/bilvana/mixledger/internal/office/enrolment"
 )
 
 const passphrase = "test passphrase"

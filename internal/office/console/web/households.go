@@ -8,6 +8,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 	"github.com/bilvana/mixledger/internal/office"
 	"github.com/bilvana/mixledger/internal/office/console/page"
 	"github.com/bilvana/mixledger/internal/office/console/records"
@@ -30,7 +31,7 @@ func (c *call) showHouseholds() error {
 		data["Imports"], importsError = tx.ListImports(maxListedImports)
 		if text != "" {
 			var account *uint32
-			if parsed, err := payout.ParseAccount(text); err == nil {
+			if parsed, err := identifier.ParseAccount(text); err == nil {
 				account = &parsed
 			}
 			households, searchError = tx.SearchHouseholds(text, account, maxListedRows)

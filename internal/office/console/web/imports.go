@@ -9,10 +9,11 @@ import (
 	"strings"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/enrolment"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 	"github.com/bilvana/mixledger/internal/office/console/page"
 	"github.com/bilvana/mixledger/internal/office/console/records"
-	"github.com/bilvana/mixledger/internal/office/enrolment"
 	"github.com/bilvana/mixledger/internal/office/payout"
 	"github.com/bilvana/mixledger/internal/office/sheet"
 )
@@ -71,7 +72,7 @@ func parseRegisterRow(header []string, row sheet.Row) *importedRow {
 	}
 	result.Reference, result.Name, result.code = getText("household"), getText("name"), getText("code")
 	if text := getText("account"); text != "" {
-		account, err := payout.ParseAccount(text)
+		account, err := identifier.ParseAccount(text)
 		result.Account, result.problem = &account, cmp.Or(result.problem, err)
 	} else if result.code == "" {
 		result.problem = cmp.Or(result.problem, errors.New("the row has neither a code nor an account"))

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/ledger/identifier"
 	"github.com/bilvana/mixledger/internal/office"
 	"github.com/bilvana/mixledger/internal/office/console/page"
 	"github.com/bilvana/mixledger/internal/office/console/records"
@@ -147,7 +148,7 @@ func (c *call) requestPayoutAction(title string, action office.Action) error {
 }
 
 func (c *call) requestReversal() error {
-	account, err := payout.ParseAccount(c.getField("account"))
+	account, err := identifier.ParseAccount(c.getField("account"))
 	if err != nil {
 		return err
 	}

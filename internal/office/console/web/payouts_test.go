@@ -115,7 +115,7 @@ func TestInterruptedJobsLoseAndRepeatNothing(t *testing.T) {
 	const rowCount = 700
 	runSite(t, rowCount, func(t *testing.T, s *site) {
 		amounts := slices.Repeat([]int{7}, rowCount)
-		restartAfter := func(blockCount int) {
+		relaunchAfter := func(blockCount int) {
 			synctest.Wait()
 			s.network.AdvanceBlocks(blockCount)
 			s.stopRunner()
@@ -125,8 +125,8 @@ func TestInterruptedJobsLoseAndRepeatNothing(t *testing.T) {
 		for index := range s.inboxes {
 			s.signReview(index, s.reviewRequest(index))
 		}
-		restartAfter(0)
-		restartAfter(1)
+		relaunchAfter(0)
+		relaunchAfter(1)
 		s.waitForJobs()
 		form, statement := buildPayout("w1", amounts...)
 		s.submitForm("finance", "/payouts/new", form...)
@@ -134,13 +134,13 @@ func TestInterruptedJobsLoseAndRepeatNothing(t *testing.T) {
 		for index := range s.inboxes {
 			s.signReview(index, s.reviewRequest(index, statement...))
 		}
-		restartAfter(0)
-		restartAfter(1)
+		relaunchAfter(0)
+		relaunchAfter(1)
 		s.waitForJobs()
 
 		s.network.SetMaxBlockBytes(1500) // One transaction of the three.
 		s.sendRequest("finance", http.MethodPost, "/payouts/1/run").require(http.StatusSeeOther)
-		restartAfter(2)
+		relaunchAfter(2)
 		s.requirePage("finance", "/payouts/1", "Being paid").requireAbsent("Not paid yet")
 		paidCount := 0
 		for number := range uint32(rowCount) {
@@ -151,7 +151,7 @@ func TestInterruptedJobsLoseAndRepeatNothing(t *testing.T) {
 		if paidCount == 0 || paidCount == rowCount {
 			t.Fatalf("%d of %d rows were paid at the interruption, expected some", paidCount, rowCount)
 		}
-		restartAfter(2)
+		relaunchAfter(2)
 		s.waitForJobs()
 		s.requirePaid(amounts...)
 		s.requirePage("finance", "/payouts/1", "Paid 4 900.00 XTS Rows: 700")

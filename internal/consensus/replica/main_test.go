@@ -1,0 +1,9 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/bilvana/mixledger/internal/lab/ballast"
+)
+
+func TestMain(m *testing.M) { ballast.RunTests(m) }

@@ -1,0 +1,9 @@
+package mobile
+
+import (
+	"testing"
+
+	"github.com/bilvana/mixledger/internal/lab/ballast"
+)
+
+func TestMain(m *testing.M) { ballast.RunTests(m) }
