@@ -155,11 +155,13 @@ func (m *accountModel) observeWallet(w *modelWallet) {
 	}
 }
 
-// checkAbandoned requires that no transaction of w has paid a row that w shows with ReasonWalletReplaced.
+// checkAbandoned requires that no transaction that w signed for payment has paid a row that it shows with
+// ReasonWalletReplaced. After a key replacement, w can have a second payment for the same debt.
 func (m *accountModel) checkAbandoned(w *modelWallet, payment Payment, executed []executedRow) {
 	unshownCounts := map[Output]int{}
 	for _, row := range executed {
-		if row.outcome == ledger.OutcomeConfirmed && w.signedIDs[m.ledger.entries[row.entryIndex].ID] {
+		id := m.ledger.entries[row.entryIndex].ID
+		if row.outcome == ledger.OutcomeConfirmed && w.signedIDs[id] && slices.Contains(m.signed[id].keys, payment.Key) {
 			unshownCounts[convertOutput(row.Output)]++
 		}
 	}

@@ -1,7 +1,7 @@
 # Bugs
 
 Each file records one fault: how it showed, its cause, and the fix with its test. An entry describes the code of its time, and many name mechanisms that a later design has removed.
-[Known issues](../../docs/known-issues.md) lists the bugs that are open today, and the [journal's index](../README.md) the design decisions.
+[Known issues](../../README.md#known-issues) lists the bugs that are open today, and the [journal's index](../README.md) the design decisions.
 
 ## Forks and restored disks
 

@@ -32,10 +32,10 @@ func TestDocsNameExactlyTheExpectedFailureTests(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	listed := findNames("docs/known-issues.md", regexp.MustCompile("`(TestKnownIssue\\w+)`"))
+	listed := findNames("README.md", regexp.MustCompile("`(TestKnownIssue\\w+)`"))
 	for _, name := range slices.Concat(defined, listed) {
 		if isDefined, isListed := slices.Contains(defined, name), slices.Contains(listed, name); isDefined != isListed {
-			t.Errorf("%s: defined is %v, but listed in docs/known-issues.md is %v", name, isDefined, isListed)
+			t.Errorf("%s: defined is %v, but listed in README.md is %v", name, isDefined, isListed)
 		}
 	}
 }

@@ -1,6 +1,6 @@
 // Package knownissue marks tests of open bugs as expected to fail.
 //
-// Such a test is named TestKnownIssue..., and docs/known-issues.md names it. It reports a failure of its set-up
+// Such a test is named TestKnownIssue..., and README.md names it. It reports a failure of its set-up
 // as any test does, and passes the result of its assertion of the right behaviour to [ExpectFailure].
 package knownissue
 
@@ -16,7 +16,7 @@ type Reporter interface {
 func ExpectFailure(t Reporter, violation error) {
 	t.Helper()
 	if violation == nil {
-		t.Errorf("the expected failure did not occur: make this an ordinary test, and remove it from docs/known-issues.md")
+		t.Errorf("the expected failure did not occur: make this an ordinary test, and remove it from README.md")
 		return
 	}
 	t.Logf("expected failure: %v", violation)
