@@ -14,9 +14,17 @@ import (
 // Tick is the spacing of the grid, and so the most that rounding adds to a deadline.
 const Tick = 4 * time.Millisecond
 
-// RoundUp returns the first grid point at or after deadline.
+// simulatedGridOrigin is the time at which every synctest bubble starts.
+var simulatedGridOrigin = time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// RoundUp returns the first grid point at or after deadline. A deadline without a monotonic reading, as in a synctest
+// bubble, is on a fixed grid, so that simulated time does not depend on when the machine booted.
 func RoundUp(deadline time.Time) time.Time {
-	return deadline.Add((Tick - deadline.Sub(gridOrigin)%Tick) % Tick)
+	origin := gridOrigin
+	if !hasMonotonicReading(deadline) {
+		origin = simulatedGridOrigin
+	}
+	return deadline.Add((Tick - deadline.Sub(origin)%Tick) % Tick)
 }
 
 // Earliest returns the earlier of two deadlines. The zero time means no deadline.
@@ -62,9 +70,10 @@ func NewShared() *Timer {
 }
 
 // usesMonotonicClock is false inside a synctest bubble.
-func usesMonotonicClock() bool {
-	now := time.Now()
-	return now != now.Round(0) //nolint:staticcheck // Equal ignores the monotonic reading
+func usesMonotonicClock() bool { return hasMonotonicReading(time.Now()) }
+
+func hasMonotonicReading(instant time.Time) bool {
+	return instant != instant.Round(0) //nolint:staticcheck // Equal ignores the monotonic reading
 }
 
 // Start has advance called at each deadline until Stop. A call clears all earlier

@@ -17,6 +17,15 @@ func TestRoundUpAddsLessThanOneTick(t *testing.T) {
 	}
 }
 
+func TestGridOfSimulatedTimeDoesNotDependOnTheMachine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now()
+		if offset := RoundUp(start.Add(time.Nanosecond)).Sub(start); offset != Tick {
+			t.Errorf("the first grid point after the bubble's start has the offset %v, expected %v", offset, Tick)
+		}
+	})
+}
+
 func TestEarliestRequestWinsAndCallClearsOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		timer, start := NewShared(), time.Now()

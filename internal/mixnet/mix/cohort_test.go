@@ -195,6 +195,13 @@ func TestEntryCannotMoveAPacketOutOfItsCohort(t *testing.T) {
 func TestRestartAdmitsNoReplayOfAnEarlyCohort(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := startCohortNetwork(t, 16)
+		// The restarted middle would also drop a later cohort's packet that is in flight.
+		network.update(func() {
+			network.isBlocked = func(sent sentMessage) bool {
+				packet, isPacket := sent.content.(message.Packet)
+				return isPacket && packet.Label.Cohort.GetIndex() > 0
+			}
+		})
 		network.sendCohortRequests(cohortSlot, network.connectCohortPhones(16))
 		network.advanceTo(cohortStart - 2*time.Second)
 		network.startMixer(middleID)
