@@ -220,6 +220,7 @@ Each file records one fault: how it showed, its cause, and the fix with its test
 - [A lost store segment rolled the wallet back without an error](lost-store-segment.md)
 - [A change that coincided with `mobile.Start` was acknowledged and lost](lost-update-at-start.md)
 - [Paying commands and pages stated what is not so](payer-messages.md)
+- [A declined payment stayed authorized, and Back paid it](declined-payment-stays-authorized.md)
 
 ## The office's approvals
 

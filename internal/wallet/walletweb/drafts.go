@@ -9,17 +9,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/office/payout"
 	"github.com/bilvana/mixledger/internal/wallet"
 )
 
-const (
-	maxDrafts            = 16
-	authorizationTimeout = 10 * time.Minute
-)
+const maxDrafts = 16
 
 // draft carries a post's input and result to the page that it redirects to. It never changes once stored, so a
 // confirmation pays exactly what its review showed.
@@ -33,9 +29,6 @@ type draft struct {
 	Notes  []string // from reading a list
 
 	Names rowNames
-	// Confirmation is the review's form, without its PIN, and AuthorizedAt the time at which that PIN was right.
-	Confirmation url.Values
-	AuthorizedAt time.Time
 
 	EditableRows        []fileRow
 	File                upload
@@ -48,11 +41,6 @@ type draft struct {
 
 	Code    string
 	Receipt *client.Receipt
-}
-
-// IsAuthorized reports whether the PIN for the draft's order is recent enough for a further question or a wait.
-func (d draft) IsAuthorized() bool {
-	return !d.AuthorizedAt.IsZero() && time.Since(d.AuthorizedAt) < authorizationTimeout
 }
 
 type upload struct {

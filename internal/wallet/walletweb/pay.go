@@ -237,16 +237,14 @@ var reviewErrorKinds = []wallet.ErrorKind{
 
 func (s *Server) confirmPayment(writer http.ResponseWriter, request *http.Request) {
 	stored := s.drafts.find(request)
-	if len(stored.Order.Outputs) > 0 && !stored.IsAuthorized() {
+	if len(stored.Order.Outputs) > 0 {
 		if err := s.session.Settings.CheckPIN(request.FormValue("pin")); err != nil {
 			s.redirectToDraft(writer, "review", stored, err)
 			return
 		}
-		stored.AuthorizedAt = time.Now()
 	}
 	request.Form.Del("pin")
-	stored.Confirmation = request.Form
-	s.payDraft(writer, stored)
+	s.payDraft(writer, stored, authorization{form: request.Form, grantedAt: time.Now()})
 }
 
 // isReadingAccount reports whether the wallet reads what a confirmed payment waits for.
@@ -256,25 +254,26 @@ func (s *Server) isReadingAccount() bool {
 }
 
 func (s *Server) showWaiting(writer http.ResponseWriter, request *http.Request) {
-	if s.drafts.find(request).Confirmation == nil {
-		s.renderError(writer, request, errExpiredDraft)
+	if draftID := request.FormValue("draft"); !s.pending.isValid(draftID) {
+		redirect(writer, "review", "draft", draftID)
 		return
 	}
 	s.renderPage(writer, request, "waiting", s.isReadingAccount())
 }
 
-// continuePayment repeats a confirmation that had to wait. After authorizationTimeout the user must confirm again.
+// continuePayment repeats a confirmation that had to wait. If its authorization has ended, the user must confirm again.
 func (s *Server) continuePayment(writer http.ResponseWriter, request *http.Request) {
-	if stored := s.drafts.find(request); stored.IsAuthorized() {
-		s.payDraft(writer, stored)
+	stored := s.drafts.find(request)
+	if granted, ok := s.pending.take(stored.ID); ok {
+		s.payDraft(writer, stored, granted)
 	} else {
-		s.redirectToDraft(writer, "review", stored, nil)
+		redirect(writer, "review", "draft", stored.ID)
 	}
 }
 
-// payDraft pays the order of an authorized draft as its Confirmation says.
-func (s *Server) payDraft(writer http.ResponseWriter, stored draft) {
-	order, form := s.resolveKey(stored.Order), stored.Confirmation
+// payDraft pays the order of stored as the form of granted says.
+func (s *Server) payDraft(writer http.ResponseWriter, stored draft, granted authorization) {
+	order, form := s.resolveKey(stored.Order), granted.form
 	if len(order.Outputs) == 0 {
 		s.redirectToDraft(writer, "error", draft{}, errExpiredDraft)
 		return
@@ -310,7 +309,10 @@ func (s *Server) payDraft(writer http.ResponseWriter, stored draft) {
 		s.names.setNames(order.GetKey(), stored.Names)
 	}
 	if kind := wallet.GetErrorKind(err); (kind == wallet.KindReadingHistory || kind == wallet.KindNotSynchronized) && s.isReadingAccount() {
-		s.redirectToDraft(writer, "waiting", stored, nil)
+		stored.Err = nil
+		draftID := s.drafts.add(stored)
+		s.pending.store(draftID, granted)
+		redirect(writer, "waiting", "draft", draftID)
 		return
 	}
 	if err != nil && slices.Contains(reviewErrorKinds, wallet.GetErrorKind(err)) {
