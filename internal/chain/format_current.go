@@ -3,4 +3,4 @@
 package chain
 
 // CurrentFormat is the only format in which this program votes.
-const CurrentFormat = Format5
+const CurrentFormat = Format6

@@ -3,4 +3,4 @@
 package chain
 
 // CurrentFormat is that of a release after this one, with the same rules. Only the tests of staged upgrades use this build.
-const CurrentFormat = Format5 + 1
+const CurrentFormat = Format6 + 1

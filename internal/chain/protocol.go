@@ -20,6 +20,7 @@ const (
 	Format3 Format = 3
 	Format4 Format = 4
 	Format5 Format = 5
+	Format6 Format = 6
 )
 
 // RestartRound is the round in a restart block's header. Validators vote in the rounds above it only with their
@@ -39,8 +40,10 @@ type Protocol struct {
 	Format3Height uint64 `json:"format3_height,omitempty"`
 	// Format4Height is the first height after formats 1 to 3, or 0 if there was none. It is 0 before format 5.
 	Format4Height uint64 `json:"format4_height,omitempty"`
-	// Format5Height is the first height after formats 1 to 4, or 0 if there was none. It is 0 up to format 5.
+	// Format5Height is the first height after formats 1 to 4, or 0 if there was none. It is 0 before format 6.
 	Format5Height uint64 `json:"format5_height,omitempty"`
+	// Format6Height is the first height after formats 1 to 5, or 0 if there was none. It is 0 up to format 6.
+	Format6Height uint64 `json:"format6_height,omitempty"`
 	// Upgrade is set from the block that schedules it until the next restart block.
 	Upgrade *Upgrade `json:"upgrade,omitempty"`
 	// RestartHeight is the height of the latest restart block, or 0.
@@ -61,7 +64,14 @@ func (p *Protocol) GetFirstHeight(format Format) uint64 {
 	if format == p.Format {
 		return p.FormatHeight
 	}
-	return [...]uint64{Format2: p.Format2Height, Format3: p.Format3Height, Format4: p.Format4Height, Format5: p.Format5Height}[format]
+	return *p.getFirstHeightField(format)
+}
+
+// getFirstHeightField returns the field that holds the first height of format, which is from Format2 to before p.Format.
+func (p *Protocol) getFirstHeightField(format Format) *uint64 {
+	return [...]*uint64{
+		Format2: &p.Format2Height, Format3: &p.Format3Height, Format4: &p.Format4Height, Format5: &p.Format5Height, Format6: &p.Format6Height,
+	}[format]
 }
 
 // GetFormat returns the format of the block at height, which this roster or an earlier one signs.
@@ -88,8 +98,8 @@ func appendProtocol(buffer []byte, p *Protocol) []byte {
 			buffer = p.Upgrade.Append(buffer)
 		}
 	}
-	if p.Format > Format5 {
-		buffer = binary.AppendUvarint(buffer, p.Format5Height)
+	for earlier := Format5; earlier < p.Format; earlier++ {
+		buffer = binary.AppendUvarint(buffer, *p.getFirstHeightField(earlier))
 	}
 	return buffer
 }
@@ -110,8 +120,8 @@ func readProtocol(reader *wire.Reader) Protocol {
 			p.Upgrade = new(ReadUpgrade(reader))
 		}
 	}
-	if p.Format > Format5 {
-		p.Format5Height = reader.Uvarint()
+	for earlier := Format5; earlier < min(p.Format, CurrentFormat); earlier++ {
+		*p.getFirstHeightField(earlier) = reader.Uvarint()
 	}
 	if p.Format < Format2 || p.Format > CurrentFormat || p.Parameters == nil {
 		reader.Fail("roster has format %d, expected 2 to %d with parameters", p.Format, CurrentFormat)
@@ -142,10 +152,10 @@ func readSetting[T Parameters | ParameterValues | Roles](reader *wire.Reader) *T
 
 // upgradeFormat makes format apply from height on. A format that it skips starts and ends there.
 func (p *Protocol) upgradeFormat(format Format, height uint64) {
-	firstHeights := [...]*uint64{Format2: &p.Format2Height, Format3: &p.Format3Height, Format4: &p.Format4Height, Format5: &p.Format5Height}
 	for earlier := max(p.Format, Format2); earlier < format; earlier++ {
-		if *firstHeights[earlier] = height; earlier == p.Format {
-			*firstHeights[earlier] = p.FormatHeight
+		firstHeight := p.getFirstHeightField(earlier)
+		if *firstHeight = height; earlier == p.Format {
+			*firstHeight = p.FormatHeight
 		}
 	}
 	p.Format, p.FormatHeight = format, height

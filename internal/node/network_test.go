@@ -45,7 +45,7 @@ func TestStatusTellsTheTruthUnderFaults(t *testing.T) {
 	inprocess.Run(t, 4, func(t *testing.T, n *inprocess.Network) {
 		requireResponse(t, n, 0, "/", "no, it has just started")
 		n.WaitForStatus(0, "the link reports", func(status node.Status) bool { return !status.LacksLinkReports })
-		requireResponse(t, n, 0, "/", "1 more validator may fail", "yes, the others hold a quorum", inprocess.Version+", chain format 5")
+		requireResponse(t, n, 0, "/", "1 more validator may fail", "yes, the others hold a quorum", inprocess.Version+", chain format 6")
 		requireResponse(t, n, 0, "/readyz", "200 OK")
 
 		n.SetIsolated(3, true)

@@ -58,8 +58,8 @@ var releases = []release{
 	newRelease("406d9f0", chain.Format4, `"handoff_offset_ns": 300000000`),
 }
 
-// previousRelease wrote the format before the current one.
-var previousRelease = releases[chain.CurrentFormat-chain.Format2]
+// previousRelease is the latest one.
+var previousRelease = releases[len(releases)-1]
 
 // hasOriginFiles reports whether the release's directories can be told from their backups.
 func (r release) hasOriginFiles() bool { return r.format >= chain.Format4 }
