@@ -124,13 +124,13 @@ func (h *paymentHistory) pruneHistory() {
 		if order.ListKey != "" {
 			merged, _ = h.mergeAttempts(order)
 		}
-		var status Status
-		if !slices.ContainsFunc(merged.Rows, orderbook.Row.MayBePaid) && !merged.HasForgottenRow() {
-			status = StatusRejected
+		var outcome prunedOutcome
+		if !slices.ContainsFunc(merged.Rows, func(row orderbook.Row) bool { return !row.IsProvenUnpaid() }) {
+			outcome = prunedOutcome{Status: StatusRejected, IsProven: true}
 		} else if !slices.ContainsFunc(order.Rows, func(row orderbook.Row) bool { return row.Status != orderbook.StatusConfirmed }) {
-			status = StatusConfirmed
+			outcome.Status = StatusConfirmed
 		}
-		h.stageUsedKey(order, prunedOutcome{Status: status})
+		h.stageUsedKey(order, outcome)
 	}
 	h.removeOrders(pruned, nil)
 }
@@ -195,7 +195,7 @@ func (h *paymentHistory) checkUsedKey(order Order) error {
 		return fmt.Errorf("%w (%w)", ErrKeyReused, ErrAlreadyFinal)
 	case outcome.Status == StatusConfirmed:
 		return ErrPaidEarlier
-	case outcome.Status == StatusRejected:
+	case outcome.Status == StatusRejected && (outcome.IsProven || h.book.UnknownEnd == 0):
 		return ErrUnpaidEarlier
 	}
 	return ErrAlreadyFinal

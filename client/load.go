@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"maps"
@@ -130,6 +131,10 @@ func (l *loader) loadOrder(key string, data []byte) error {
 	order := new(orderbook.Order)
 	if err := decodeRecord(key, data, order); err != nil {
 		return err
+	}
+	if bytes.Equal(order.ID, make([]byte, len(ledger.OrderID{}))) && !order.HasRow(orderbook.StatusSent) {
+		w.batch.stage(key, nil) // Release 0.5.0 stored such an order, and crashed when it tried to sign it.
+		return nil
 	}
 	hasInvalidPayout := len(order.PayoutID) != 0 && len(order.PayoutID) != len(ledger.PayoutID{})
 	hasInvalidID := !order.IsTakeover() && (len(order.ID) != len(ledger.OrderID{}) || ledger.OrderID(order.ID) == ledger.OrderID{})

@@ -107,6 +107,9 @@ func (e *orderEntry) prepareAttempt(order Order, isRetry bool) (existing *orderb
 		return nil, nil, err
 	}
 	existing, added = e.history.byKey[order.Key], &attempt{Order: e.newOrder(order)}
+	if ledger.OrderID(e.book.DeriveOrderID(order.Key)) == (ledger.OrderID{}) {
+		return nil, nil, fmt.Errorf("%w: Key %q spells the order ID zero, which no payment can have", ErrInvalidPayment, order.Key)
+	}
 	isSame := existing != nil && hasSameRows(existing, added.Order)
 	switch {
 	case existing == nil:

@@ -62,6 +62,9 @@ type prunedOutcome struct {
 	Digest string `json:"digest,omitempty"`
 	// Status is StatusConfirmed if every row was paid, StatusRejected if none was, and otherwise empty.
 	Status Status `json:"status,omitempty"`
+	// IsProven marks a StatusRejected that follows from orderbook.Row.IsProvenUnpaid. Release 0.5.0 also stored that status
+	// for a key that another wallet had paid with other rows.
+	IsProven bool `json:"proven,omitempty"`
 	// SuccessorID is the order ID of the later attempt that has taken the payment's rows under another key, or nil.
 	SuccessorID []byte `json:"successor,omitempty"`
 }

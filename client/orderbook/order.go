@@ -66,6 +66,12 @@ func (r Row) MayBePaid() bool {
 		r.Outcome == ledger.OutcomeAlreadyPaid || r.Outcome == ledger.OutcomePaidOtherAmount
 }
 
+// IsProvenUnpaid reports whether the ledger has refused the row, for a reason that shows no other payment of it.
+func (r Row) IsProvenUnpaid() bool {
+	isRefused := r.Status == StatusRejected || r.Status == StatusCancelled
+	return isRefused && !r.MayBePaid() && !r.isForgotten() && r.Outcome != ledger.OutcomeOrderConflict
+}
+
 func (r Row) isForgotten() bool { return r.Outcome == ledger.OutcomeForgotten }
 
 func (r *Row) setOutcome(outcome ledger.Outcome) {
@@ -173,6 +179,9 @@ func DeriveOrderID(accountKey ed25519.PrivateKey, key string) []byte {
 	id := ledger.OrderID(hash.Sum(nil)).Add(index)
 	return id[:]
 }
+
+// DeriveOrderID is the function DeriveOrderID with the Book's key.
+func (b *Book) DeriveOrderID(key string) []byte { return DeriveOrderID(b.config.Key, key) }
 
 const listKeyPrefix = "earlier-list-"
 

@@ -131,7 +131,11 @@ func (b *Book) planTransactions(orders []*Order, packet uint64, freeBytes int, l
 		if level == densitySorted && len(order.PayoutID) > 0 && !order.NeedsAmounts {
 			empty.packing = ledger.PackingRecipients
 		}
-		for _, index := range order.listReadyRows(packet, level == densitySorted && b.maySortRows(order, state)) {
+		indexes := order.listReadyRows(packet)
+		if b.maySortRows(order, state) {
+			order.sortRows(indexes, level == densitySorted)
+		}
+		for _, index := range indexes {
 			if rowCount++; rowCount > ledger.MaxTaggedRows {
 				return drafts, false
 			}
@@ -155,22 +159,25 @@ func (b *Book) planTransactions(orders []*Order, packet uint64, freeBytes int, l
 	return drafts, true
 }
 
-// listReadyRows returns the indexes of the rows that packet may hold. Those with After come first, since they need a
-// part of their own.
-func (o *Order) listReadyRows(packet uint64, isSorted bool) (indexes []int) {
+// listReadyRows returns the indexes of the rows that packet may hold.
+func (o *Order) listReadyRows(packet uint64) (indexes []int) {
 	for index := range o.Rows {
 		if o.Rows[index].isReady(packet) {
 			indexes = append(indexes, index)
 		}
 	}
+	return indexes
+}
+
+// sortRows moves the indexes of rows with After to the front, so that those share one part.
+func (o *Order) sortRows(indexes []int, sortsByRecipient bool) {
 	slices.SortStableFunc(indexes, func(a, b int) int {
 		first, second := &o.Rows[a], &o.Rows[b]
-		if !isSorted || first.After != second.After {
+		if !sortsByRecipient || first.After != second.After {
 			return cmp.Compare(second.After, first.After)
 		}
 		return cmp.Or(cmp.Compare(first.Recipient, second.Recipient), cmp.Compare(first.Offset, second.Offset))
 	})
-	return indexes
 }
 
 // continuesPart reports whether the row at index of order can join the draft's last part.
