@@ -221,6 +221,7 @@ Each file records one fault: how it showed, its cause, and the fix with its test
 - [A change that coincided with `mobile.Start` was acknowledged and lost](lost-update-at-start.md)
 - [Paying commands and pages stated what is not so](payer-messages.md)
 - [A declined payment stayed authorized, and Back paid it](declined-payment-stays-authorized.md)
+- [Back showed the 18 words, and set a new PIN](phrase-in-history.md)
 
 ## The office's approvals
 

@@ -36,8 +36,8 @@ type draft struct {
 	Ambiguities         []payout.Ambiguity
 	NeedsTotal          bool
 
-	// Restored holds the credentials of a recovery phrase until the wallet is created.
-	Restored *client.Credentials
+	// RestoreID names the credentials in secretSlots.restored.
+	RestoreID string
 
 	Code    string
 	Receipt *client.Receipt

@@ -41,11 +41,10 @@ type Server struct {
 	secret, runID string
 	routes        http.Handler
 	drafts        draftCache
-	pending       pendingAuthorization
 	names         nameCache
-	phraseToken   atomic.Pointer[string]
 	frameCount    atomic.Uint32
 	assembler     wallet.Assembler
+	secretSlots
 
 	// mutex is held by every handler, and exclusively by those of changeProcess.
 	mutex   sync.RWMutex
@@ -73,7 +72,7 @@ func newServer(process *wallet.Process, host string) *Server {
 
 		"GET /settings":    server.showForm("settings"),
 		"GET /mode":        server.showForm("mode"),
-		"GET /pin":         server.showForm("pin"),
+		"GET /pin":         server.showPhraseForm("pin"),
 		"POST /pin":        server.changePIN,
 		"GET /see-phrase":  server.showForm("see-phrase"),
 		"POST /see-phrase": server.authorizePhrase,
@@ -82,17 +81,17 @@ func newServer(process *wallet.Process, host string) *Server {
 		"GET /scan":  server.showForm("scan"),
 		"POST /scan": server.handleScan,
 
-		"GET /pay":      server.showPaymentForm,
-		"POST /pay":     server.submitPayment,
-		"GET /list":     server.showForm("list"),
-		"POST /list":    server.submitList,
-		"GET /review":   server.showReview,
-		"POST /confirm": server.confirmPayment,
-		waitingPattern:  server.showWaiting,
-		continuePattern: server.continuePayment,
-		"GET /payment":  server.showPayment,
-		"POST /payment": server.changePayment,
-		"POST /retry":   server.retryPayment,
+		"GET /pay":       server.showPaymentForm,
+		"POST /pay":      server.submitPayment,
+		"GET /list":      server.showForm("list"),
+		"POST /list":     server.submitList,
+		"GET /review":    server.showReview,
+		"POST /confirm":  server.confirmPayment,
+		"GET /waiting":   server.showWaiting,
+		"POST /continue": server.continuePayment,
+		"GET /payment":   server.showPayment,
+		"POST /payment":  server.changePayment,
+		"POST /retry":    server.retryPayment,
 
 		"GET /request":        server.showForm("request"),
 		"POST /request":       server.createSale,
@@ -124,7 +123,7 @@ func (s *Server) getStep() wallet.Step {
 
 // callAtSteps calls handler if the process is at one of steps, or steps is empty. Otherwise it leads to the present step.
 func (s *Server) callAtSteps(handler http.HandlerFunc, steps []wallet.Step, writer http.ResponseWriter, request *http.Request) {
-	s.pending.revokeOnNavigation(request)
+	s.clearOnNavigation(request)
 	if len(steps) > 0 && !slices.Contains(steps, s.getStep()) {
 		redirect(writer, "")
 		return

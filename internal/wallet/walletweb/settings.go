@@ -24,7 +24,7 @@ func (s *Server) changePIN(writer http.ResponseWriter, request *http.Request) {
 	var err error
 	if phrase := request.FormValue("phrase"); request.Form.Has("phrase") {
 		if err = s.process.GetWallet().ResetPIN(phrase, readNewPIN(request)); err != nil {
-			s.redirectToDraft(writer, "pin", draft{Form: url.Values{"forgotten": {"1"}, "phrase": {phrase}}}, err)
+			s.redirectToPhraseForm(writer, "pin", draft{Form: url.Values{"forgotten": {"1"}}, Err: err}, phrase)
 			return
 		}
 	} else {
@@ -39,13 +39,13 @@ func (s *Server) authorizePhrase(writer http.ResponseWriter, request *http.Reque
 		return
 	}
 	token := rand.Text()
-	s.phraseToken.Store(&token)
+	s.phraseView.store(token, struct{}{})
 	redirect(writer, "phrase", "token", token)
 }
 
 // showPhraseOnce uses up the token of authorizePhrase, so that Back and reload ask for the PIN again.
 func (s *Server) showPhraseOnce(writer http.ResponseWriter, request *http.Request) {
-	if token := s.phraseToken.Swap(nil); token == nil || *token != request.FormValue("token") {
+	if _, ok := s.phraseView.take(request.FormValue("token")); !ok {
 		redirect(writer, "see-phrase")
 		return
 	}

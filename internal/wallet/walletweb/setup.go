@@ -1,6 +1,7 @@
 package walletweb
 
 import (
+	"crypto/rand"
 	"errors"
 	"net/http"
 	"net/url"
@@ -13,7 +14,7 @@ import (
 	"github.com/bilvana/mixledger/internal/wallet/locale"
 )
 
-// A PIN, a passphrase or a recovery phrase never enters an address, and only a mistyped phrase enters a draft.
+// A PIN, a passphrase or a recovery phrase never enters an address or a draft.
 
 // addSetupRoutes adds the pages that work without a session, and the posts that can replace it.
 func (s *Server) addSetupRoutes(routes *http.ServeMux) {
@@ -22,7 +23,7 @@ func (s *Server) addSetupRoutes(routes *http.ServeMux) {
 		"GET /error":     s.readProcess(s.showForm("error")),
 		"POST /language": s.changeProcess(s.setLanguage),
 
-		"GET /restore":  s.readProcess(s.showForm("restore"), wallet.StepCreate),
+		"GET /restore":  s.readProcess(s.showPhraseForm("restore"), wallet.StepCreate),
 		"POST /restore": s.readProcess(s.submitPhrase, wallet.StepCreate),
 		"GET /choose":   s.readProcess(s.showForm("choose"), wallet.StepCreate),
 		"GET /create":   s.readProcess(s.showCreation, wallet.StepCreate),
@@ -73,10 +74,27 @@ func (s *Server) submitPhrase(writer http.ResponseWriter, request *http.Request)
 	phrase := request.FormValue("phrase")
 	credentials, err := client.RestoreCredentials(phrase)
 	if err != nil {
-		s.redirectToDraft(writer, "restore", draft{Form: url.Values{"phrase": {phrase}}}, err)
+		s.redirectToPhraseForm(writer, "restore", draft{Err: err}, phrase)
 		return
 	}
-	s.redirectToDraft(writer, "choose", draft{Restored: &credentials}, nil)
+	stored := draft{RestoreID: rand.Text()}
+	s.restored.store(stored.RestoreID, credentials)
+	s.redirectToDraft(writer, "choose", stored, nil)
+}
+
+// redirectToPhraseForm shows stored on the named page of showPhraseForm, with the refused phrase.
+func (s *Server) redirectToPhraseForm(writer http.ResponseWriter, name string, stored draft, phrase string) {
+	draftID := s.drafts.add(stored)
+	s.typedPhrase.store(draftID, phrase)
+	redirect(writer, name, "draft", draftID)
+}
+
+// showPhraseForm fills in a refused phrase only in the response that follows its post, and not after Back or a reload.
+func (s *Server) showPhraseForm(name string) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		phrase, _ := s.typedPhrase.take(request.FormValue("draft"))
+		s.renderPage(writer, request, name, phrase)
+	}
 }
 
 func (s *Server) showCreation(writer http.ResponseWriter, request *http.Request) {
@@ -89,7 +107,8 @@ func readNewPIN(request *http.Request) wallet.NewPIN {
 
 func (s *Server) createWallet(writer http.ResponseWriter, request *http.Request) {
 	stored := s.drafts.find(request)
-	if stored.ID != request.FormValue("draft") { // A restore must not turn into a new wallet.
+	credentials, isRestore := s.restored.get(stored.RestoreID)
+	if stored.ID != request.FormValue("draft") || stored.RestoreID != "" && !isRestore { // A restore must not turn into a new wallet.
 		s.redirectToDraft(writer, "", draft{}, newPageError("error.wrong_step"))
 		return
 	}
@@ -99,8 +118,11 @@ func (s *Server) createWallet(writer http.ResponseWriter, request *http.Request)
 		return
 	}
 	choices := wallet.Choices{
-		Credentials: stored.Restored, Mode: mode, Language: s.selectCatalogue(request).Tag,
+		Mode: mode, Language: s.selectCatalogue(request).Tag,
 		PIN: readNewPIN(request), Passphrase: request.FormValue("passphrase"),
+	}
+	if isRestore {
+		choices.Credentials = &credentials
 	}
 	if err = newPageError("error.passphrases_differ"); choices.Passphrase == request.FormValue("passphrase_again") {
 		err = s.process.Create(request.Context(), choices)

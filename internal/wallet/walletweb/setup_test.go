@@ -267,11 +267,10 @@ func TestErasedWalletIsRestoredOnThePage(t *testing.T) {
 		t.Fatalf("the directory (%v) or a socket remains", err)
 	}
 	phone.submitForm("restore", map[string]string{"phrase": phrase[6:]}, nil, "not your 18 words", phrase[6:])
-	phone.submitForm("restore", map[string]string{"phrase": phrase}, nil, "How to stay hidden")
-	restorePath := strings.Replace(phone.path, "choose?", "create?mode=codes&", 1)
 	phone.openPath("create?mode=codes&draft=expired")
 	phone.submitForm("create", buildPINFields(testPIN), nil, "that page was old", "Make a new wallet")
-	phone.openPath(restorePath)
+	phone.submitForm("restore", map[string]string{"phrase": phrase}, nil, "How to stay hidden")
+	phone.openPath(strings.Replace(phone.path, "choose?", "create?mode=codes&", 1))
 	phone.submitForm("create", buildPINFields("123"), nil, "4 to 12 digits")
 	phone.submitForm("create", buildPINFields(testPIN), nil, "Tell them that you have an account")
 	if request := must(enrolment.DecodeRequest(phone.getCode())); request.AccountKey != key {

@@ -95,10 +95,12 @@ addEventListener("click", async (event) => {
 
 document.addEventListener("visibilitychange", () => { wasHidden ||= document.hidden; });
 
-// Back must neither show the recovery phrase nor restore a typed PIN.
+// Back must neither show the recovery phrase nor restore a typed secret.
 addEventListener("pagehide", () => {
   document.querySelector("[data-private]")?.remove();
-  for (const field of document.querySelectorAll("input")) if (field.type === "password") field.value = "";
+  for (const field of document.querySelectorAll("[type=password], [data-secret]")) {
+    if (field instanceof HTMLInputElement || field instanceof HTMLTextAreaElement) field.value = field.defaultValue = "";
+  }
 });
 
 // Back restores a review from the browser's memory, although it may have been confirmed since.
