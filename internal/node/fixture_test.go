@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"fmt"
 	"log/slog"
 	"net/netip"
 	"os"
@@ -137,6 +138,24 @@ func TestFormat4FixtureHasNotExecutedItsPendingTransactions(t *testing.T) {
 	}
 }
 
+func TestFormat5FixtureKeepsItsOpenProposalsAndBalances(t *testing.T) {
+	for _, name := range []string{"validator", "peers/b", "peers/c", "peers/d"} {
+		_, commit := openFixtureReplica(t, copyFixture(t, filepath.Join("../../test/fixtures/05a2f72c", name)))
+		var proposals []string
+		for _, open := range commit.Directory.Governance.Proposals {
+			proposals = append(proposals, fmt.Sprint(open.Number, open.Author, open.Proposal.Updates[0].Name, open.Approvers.Count()))
+		}
+		if expected := []string{"2ac2", "3bd0"}; !slices.Equal(proposals, expected) {
+			t.Errorf("%s: the numbers, authors, subjects and approval counts are %q, expected %q", name, proposals, expected)
+		}
+		for number, expected := range map[uint32]uint64{12: 84_00, 13: 20_00, 14: 0, 15: 1189_00, 16: 183_00, 237: 177_00, 238: 50_00, 239: 20_00} {
+			if account, _ := commit.State.GetAccount(number); account.Balance != expected {
+				t.Errorf("%s: account %d has %d, expected %d", name, number, account.Balance, expected)
+			}
+		}
+	}
+}
+
 type discardSocket struct{}
 
 func (discardSocket) Send(netip.AddrPort, []byte) {}
@@ -183,7 +202,7 @@ func checkWalletFixture(t *testing.T, source string) {
 
 // test/fixtures/README.md has the values.
 func TestPayersWalletOfAReleaseKeepsItsPayouts(t *testing.T) {
-	for release, expected := range map[string]uint64{"8338c1c": 362_50, "f4269c2": 362_50, "518807f": 336_50, "406d9f0": 336_50} {
+	for release, expected := range map[string]uint64{"8338c1c": 362_50, "f4269c2": 362_50, "518807f": 336_50, "406d9f0": 336_50, "05a2f72c": 336_50} {
 		phone, _ := openFixtureWallet(t, filepath.Join("../../test/fixtures", release, "payer"))
 		half, err := phone.GetPayment("half")
 		if balance := phone.GetBalance().Amount; err != nil || half.Status != client.StatusConfirmed || balance != expected {
@@ -193,7 +212,7 @@ func TestPayersWalletOfAReleaseKeepsItsPayouts(t *testing.T) {
 }
 
 func TestOfflineWalletOfAReleaseKeepsItsCodes(t *testing.T) {
-	for _, release := range []string{"f4269c2", "518807f", "406d9f0"} {
+	for _, release := range []string{"f4269c2", "518807f", "406d9f0", "05a2f72c"} {
 		t.Run(release, func(t *testing.T) { checkOfflineFixture(t, filepath.Join("../../test/fixtures", release)) })
 	}
 }

@@ -16,7 +16,7 @@ import (
 
 // TestReleasedPayoutsAndProposalsOpen reads what the released executables wrote; test/fixtures/README.md has the values.
 func TestReleasedPayoutsAndProposalsOpen(t *testing.T) {
-	for release, source := range map[string]string{"8338c1c": "#1", "f4269c2": "#1", "518807f": "payout", "406d9f0": "payout"} {
+	for release, source := range map[string]string{"8338c1c": "#1", "f4269c2": "#1", "518807f": "payout", "406d9f0": "payout", "05a2f72c": "payout"} {
 		fixture, directory := filepath.Join("../../../test/fixtures", release), t.TempDir()
 		genesis, err := chain.LoadGenesis(filepath.Join(fixture, "validator/genesis.json"))
 		requireNoError(t, errors.Join(err, os.CopyFS(directory, os.DirFS(filepath.Join(fixture, "office")))))

@@ -13,7 +13,7 @@ import (
 
 // The receipt of the payout precedes the fixture's roster change, and the other one follows it.
 func TestReleasedReceiptsAndExportsVerify(t *testing.T) {
-	for release, supply := range map[string]string{"8338c1c": "500.00", "f4269c2": "500.00", "518807f": "699.00", "406d9f0": "4819.00"} {
+	for release, supply := range map[string]string{"8338c1c": "500.00", "f4269c2": "500.00", "518807f": "699.00", "406d9f0": "4819.00", "05a2f72c": "5089.00"} {
 		fixture := filepath.Join("../../../test/fixtures", release)
 		genesis, err := chain.LoadGenesis(filepath.Join(fixture, "validator/genesis.json"))
 		requireNoError(t, err)

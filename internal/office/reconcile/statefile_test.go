@@ -41,7 +41,7 @@ func readStateData(t *testing.T, genesis *chain.Genesis, data []byte) *Certified
 }
 
 func TestStateFromASnapshotEqualsTheReplayFromGenesis(t *testing.T) {
-	for _, release := range []string{"8338c1c", "f4269c2", "518807f", "406d9f0"} {
+	for _, release := range []string{"8338c1c", "f4269c2", "518807f", "406d9f0", "05a2f72c"} {
 		genesis, fromSnapshot := exportFixtureState(t, release, "evidence.log")
 		if _, fromGenesis := exportFixtureState(t, release, "snapshot-*"); !bytes.Equal(fromSnapshot, fromGenesis) {
 			t.Errorf("%s: the two state files differ", release)
