@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/chain/chaintest"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
@@ -173,6 +174,7 @@ func TestSlotFramesArePacedAndPauseWhileTheUplinkIsBusy(t *testing.T) {
 		network.advanceTo(25 * time.Second)
 		frame := last.takeFrames()[0]
 		duration := time.Duration(999*8*(frame.size+frameOverhead)) * time.Second / time.Duration(network.uplink*pacingPercent/100)
-		expectWithin(t, "last frame", frame.at, 24*time.Second+duration, pacedFrameMargin)
+		// The pacer counts from its last check of the uplink, which can be up to a tick before the pause ends.
+		expectWithin(t, "last frame", frame.at, 24*time.Second-gridtimer.Tick+duration, pacedFrameMargin)
 	})
 }
