@@ -58,7 +58,10 @@ var releases = []release{
 	newRelease("406d9f0", chain.Format4, `"handoff_offset_ns": 300000000`),
 }
 
-// previousRelease is the latest one.
+// stagedRelease reaches the current format by a staged upgrade, and the releases above by a restart.
+var stagedRelease = newRelease("05a2f72c", chain.Format5, `"handoff_offset_ns": 300000000`)
+
+// previousRelease is the latest one that needs a restart.
 var previousRelease = releases[len(releases)-1]
 
 // hasOriginFiles reports whether the release's directories can be told from their backups.

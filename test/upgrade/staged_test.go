@@ -58,12 +58,21 @@ func (p *payments) startTimedLoad(wallets ...string) (stop func() time.Duration)
 	return stop
 }
 
-// Every validator is always started with the installed, old program, as its service does.
 func TestEndToEndStagedUpgrade(t *testing.T) {
+	runStagedUpgrade(t, getCurrentExecutable, getNextExecutable, "9.0.0", chain.CurrentFormat+1)
+}
+
+func TestEndToEndStagedUpgradeOfTheLatestRelease(t *testing.T) {
+	runStagedUpgrade(t, stagedRelease.getExecutable, getCurrentExecutable, "development", chain.CurrentFormat)
+}
+
+// runStagedUpgrade always starts a validator with the installed, old program, as its service does.
+func runStagedUpgrade(t *testing.T, getOld, getNext func() (string, error), version string, format chain.Format) {
 	t.Parallel()
-	s, parameters := newSite(t, getCurrentExecutable), previousRelease.parameters
-	next, err := getNextExecutable()
+	s, parameters := newSite(t, getOld), stagedRelease.parameters
+	next, err := getNext()
 	s.requireNoError(err)
+	isInFormat := func(status node.Status) bool { return status.Ready && status.Format == format }
 	if *usesDefaultSlots {
 		parameters = "{}"
 	}
@@ -93,8 +102,8 @@ func TestEndToEndStagedUpgrade(t *testing.T) {
 
 	s.writeFile("other-platform", "not a program")
 	s.requireRefusal("the same format", "upgrade propose %s %s", down, s.executable)
-	s.requireText(s.runCommand("upgrade propose %s other-platform %s", down, next), "proposal 1 is open: upgrade to version 9.0.0")
-	s.requireRefusal("no binary of version 9.0.0 is staged", "roster approve %s 1", down)
+	s.requireText(s.runCommand("upgrade propose %s other-platform %s", down, next), "proposal 1 is open: upgrade to version "+version)
+	s.requireRefusal("no binary of version "+version+" is staged", "roster approve %s 1", down)
 	s.requireRefusal("no open proposal names", "upgrade stage %s %s", down, s.executable)
 	s.requireRefusal("does not run on this", "upgrade stage %s other-platform", down)
 	s.runCommand("upgrade stage %s %s", down, next)
@@ -119,7 +128,7 @@ func TestEndToEndStagedUpgrade(t *testing.T) {
 	})
 	s.killProcesses(crashesAfter)
 	s.startProcesses("node %s", crashesBefore, crashesAfter)
-	upgraded.waitForStatus("the next format", isInNextFormat, staging[1:]...)
+	upgraded.waitForStatus("the next format", isInFormat, staging[1:]...)
 	for _, name := range survivors {
 		if path, err := os.Readlink(fmt.Sprintf("/proc/%d/exe", s.processes[name].GetID())); err != nil || filepath.Base(filepath.Dir(path)) != "releases" {
 			t.Fatalf("the first process of %s runs %q; error %v", name, path, err)
@@ -134,16 +143,16 @@ func TestEndToEndStagedUpgrade(t *testing.T) {
 		upgraded.requireBalance(wallet, p.balances[wallet])
 	}
 
-	s.requireRefusal("runs version 9.0.0", "status %s", survivors[0])
+	s.requireRefusal("runs version "+version, "status %s", survivors[0])
 	s.startProcesses("node %s", down)
 	for _, name := range unstaged {
-		s.requireText(s.runCommand("status %s", name), "upgrade required: the network has switched to version 9.0.0")
+		s.requireText(s.runCommand("status %s", name), "upgrade required: the network has switched to version "+version)
 		s.requireText(s.runCommand("upgrade stage %s %s", name, next), "has already switched")
 	}
-	upgraded.waitForStatus("the late members", isInNextFormat, names...)
+	upgraded.waitForStatus("the late members", isInFormat, names...)
 	s.killProcesses(survivors[0])
 	s.startProcesses("node %s", survivors[0])
-	upgraded.waitForStatus("a reboot", isInNextFormat, survivors[0])
+	upgraded.waitForStatus("a reboot", isInFormat, survivors[0])
 	upgraded.runCommand("export chain whole.chain --key auditor.key")
 	upgraded.runCommand("verify whole.chain")
 }

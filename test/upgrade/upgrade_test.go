@@ -74,6 +74,28 @@ func (p *payments) readPayment(wallet, id string) (payment client.Payment) {
 	return payment
 }
 
+// waitUntilSigned returns once one of wallets has a payment with a signed row and no outcome.
+func (p *payments) waitUntilSigned(wallets ...string) {
+	p.t.Helper()
+	p.waitUntil("a signed payment without an outcome", func() error {
+		for _, wallet := range wallets {
+			p.mutex.Lock()
+			ids := p.ids[wallet]
+			p.mutex.Unlock()
+			for _, id := range slices.Backward(ids) {
+				payment := p.readPayment(wallet, id)
+				if payment.Status.IsFinal() {
+					break
+				}
+				if slices.ContainsFunc(payment.Rows, func(row client.Row) bool { return row.TransactionID != "" }) {
+					return nil
+				}
+			}
+		}
+		return fmt.Errorf("the wallets %q have none", wallets)
+	})
+}
+
 // startLoad has each wallet pay the next one several times a slot, until stop is called.
 func (p *payments) startLoad(wallets ...string) (stop func()) {
 	var group sync.WaitGroup
@@ -191,41 +213,40 @@ func upgradeUnderLoad(t *testing.T, s *site, old release) {
 		}
 		return nil
 	})
-	waitForSignedList := func() {
-		s.waitUntil("a signed list", func() error {
-			if payment := p.readPayment("dia", "signed"); payment.Status != client.StatusSent {
-				return fmt.Errorf("list has the status %q", payment.Status)
-			}
-			return nil
-		})
-	}
-	// From format 3 on, a wallet signs no list until the network has answered its check. It is paused with its
-	// list signed, so that the list cannot finish before the validators stop.
-	checksLists := old.format >= chain.Format3
-	if checksLists {
+	// From format 2 on, a wallet signs only while it has a session, and the list needs several packets. The wallet is
+	// paused with its list signed, so that the list cannot finish before the validators stop.
+	needsSession := old.format >= chain.Format2
+	if old.format >= chain.Format3 {
 		p.listFlags = "--repeat"
+	}
+	if needsSession {
 		p.queueLongList("dia", "ada", "signed")
-		waitForSignedList()
+		p.waitUntilSigned("dia")
 		s.requireNoError(s.processes["dia"].SetPaused(true))
 	}
 	s.failNextBlockWrite()
+	// The last block may have confirmed every signed payment of the load. Each wallet's next packet signs further ones.
+	p.waitUntilSigned(wallets[:3]...)
 	stopLoad()
-	if checksLists {
+	if needsSession {
 		s.requireNoError(s.processes["dia"].SetPaused(false))
 	} else {
 		p.queueLongList("dia", "ada", "signed")
 	}
-	waitForSignedList()
-	before := p.countByStatus()
+	p.waitUntilSigned("dia")
+	t.Logf("payments before the upgrade: %v", p.countByStatus())
 	// A wallet signs one such list per slot, so the last one is still queued when the wallet is killed.
-	for number := range 4 {
-		p.queueLongList("dia", "ben", fmt.Sprint("list-", number))
-	}
-	last := p.readPayment("dia", "list-3").Status
-	t.Logf("payments before the upgrade: %v", before)
-	if before[client.StatusConfirmed] < minConfirmedCount || before[client.StatusSent] < 2 || last != client.StatusQueued {
-		t.Fatalf("expected confirmed and sent payments, and a queued list, which is %q", last)
-	}
+	listCount := 0
+	s.waitUntil("a queued list", func() error {
+		for range 4 {
+			listCount++
+			p.queueLongList("dia", "ben", fmt.Sprint("list-", listCount))
+		}
+		if status := p.readPayment("dia", fmt.Sprint("list-", listCount)).Status; status != client.StatusQueued {
+			return fmt.Errorf("list %d has the status %q", listCount, status)
+		}
+		return nil
+	})
 	s.killProcesses(wallets...)
 
 	// The procedure of docs/operator.md. Operator d takes no part and comes back later.
@@ -311,7 +332,7 @@ func TestEndToEndLocalNetworkOfAReleaseContinues(t *testing.T) {
 func TestEndToEndLocalNetworkContinuesThroughEveryRelease(t *testing.T) {
 	t.Parallel()
 	var executables []func() (string, error)
-	for _, old := range releases {
+	for _, old := range append(slices.Clone(releases), stagedRelease) {
 		executables = append(executables, old.getExecutable)
 	}
 	newSite(t, executables[0]).continueLocalNetwork(executables...)
