@@ -24,6 +24,7 @@ Each file records one fault: how it showed, its cause, and the fix with its test
 
 ## Halts and slow consensus
 
+- [A validator that was behind could not catch up while the uplinks were busy](catch-up-at-the-peak.md)
 - [An abandoned restart kept the chain halted](abandoned-restart.md)
 - [Blocks omitted what an exit outside the plan held](exits-outside-the-plan.md)
 - [A false snapshot offer delayed catch-up by a minute](false-snapshot-offer.md)
@@ -276,6 +277,7 @@ Each file records one fault: how it showed, its cause, and the fix with its test
 
 ## Tests and the benchmark
 
+- [Tests that failed now and then](unreliable-tests.md)
 - [The full-size promise check breaks its rules about time (open)](full-size-promise-check.md)
 - [The end-to-end test of the history failed under load](history-test-race.md)
 - [The simulated operators used a roster that no honest validator knew](operators-use-an-unknown-roster.md)

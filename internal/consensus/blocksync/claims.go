@@ -13,9 +13,17 @@ import (
 type peer struct {
 	height       uint64 // of its last block
 	offer        protocol.SnapshotOffer
-	avoidedUntil time.Time
+	avoidedUntil time.Time // after false data
+	// overdueCount counts the requests that have timed out and have no answer. busyUntil limits the wait for them.
+	overdueCount int
+	busyUntil    time.Time
 	// offerTimeoutCount counts the downloads of its offer that took too long.
 	offerTimeoutCount int
+}
+
+// isAvoided reports whether other sources come first.
+func (p *peer) isAvoided(now time.Time) bool {
+	return now.Before(p.avoidedUntil) || p.overdueCount > 0 && now.Before(p.busyUntil)
 }
 
 // claimSummary describes the claims above the last block. Its fields may be out of date at or below that height.

@@ -157,6 +157,10 @@ func (c *Client) isNextBlock(id protocol.ObjectID) bool {
 	return (id.Kind == protocol.ObjectBlock || id.Kind == protocol.ObjectCandidate) && id.Number == c.height+1
 }
 
+func (c *Client) isLaterBlock(id protocol.ObjectID) bool {
+	return id.Kind == protocol.ObjectBlock && id.Number > c.height+1
+}
+
 func (c *Client) listNeededDownloads(mayBackfill bool) (needed []*download) {
 	offer := c.selectOffer()
 	if offer.Height == 0 {

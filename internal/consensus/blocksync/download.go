@@ -12,6 +12,10 @@ import (
 // A download takes chunks from several peers, and only the whole object can be verified. So once its sources
 // contradict each other, or take too long, each attempt uses a single peer. Its timeouts are short, and suit only a
 // source that answers promptly. A persistent download (persistent.go) covers the others.
+//
+// A source sends chunks only when its uplink has nothing else to send, so a timeout does not show that a request is
+// lost. It only directs further requests to other sources. A late chunk still counts, and no timeout discards chunks
+// that several sources could complete (journal/bugs/catch-up-at-the-peak.md).
 
 const (
 	// maxSourceCount bounds the peers that must read a block from disk. maxSnapshotSourceCount is larger because a
@@ -21,7 +25,9 @@ const (
 	maxRequestsPerSource   = 6
 	// chunkTimeout grows by retryDelay with each failed attempt, up to maxChunkTimeout.
 	chunkTimeout, maxChunkTimeout = 2 * time.Second, 6 * time.Second
-	// nextBlockTimeout bounds an attempt at the next block, since its sources can agree on a false size.
+	// overdueChunkLifetime is how long the transport keeps a chunk in its queue.
+	overdueChunkLifetime = 20 * time.Second
+	// nextBlockTimeout bounds the use of the same sources for the next block, since they can agree on a false size.
 	nextBlockTimeout = 20 * time.Second
 	// singleSourceTimeout bounds an attempt with one source. A snapshot adds its time at minSnapshotBytesPerSecond.
 	singleSourceTimeout       = 10 * time.Second
@@ -56,9 +62,11 @@ type download struct {
 }
 
 type attempt struct {
-	startedAt    time.Time
-	sources      []chain.ValidatorID
-	requests     []pendingRequest
+	startedAt time.Time
+	sources   []chain.ValidatorID
+	requests  []pendingRequest
+	// overdue holds the unanswered requests to sources that were rejected for their speed.
+	overdue      []pendingRequest
 	contributors chain.Bitmap
 
 	// The fields below are set by chunk 0, which primary sent.
@@ -80,6 +88,7 @@ func (a *attempt) getChunkCount() int { return (a.size + protocol.ChunkSize - 1)
 
 func (a *attempt) markReceived(index int) {
 	a.receivedCount++
+	a.overdue = slices.DeleteFunc(a.overdue, func(request pendingRequest) bool { return request.index == index })
 	for a.receivedLater[index] = true; a.receivedLater[a.firstMissing]; a.firstMissing++ {
 		delete(a.receivedLater, a.firstMissing)
 	}
@@ -94,9 +103,10 @@ type pendingRequest struct {
 func (d *download) isComplete() bool { return d.size > 0 && d.receivedCount == d.getChunkCount() }
 
 func (d *download) rejectSource(id chain.ValidatorID) {
+	isFromSource := func(request pendingRequest) bool { return request.source == id }
 	d.rejected.Set(id)
 	d.sources = slices.DeleteFunc(d.sources, func(source chain.ValidatorID) bool { return source == id })
-	d.requests = slices.DeleteFunc(d.requests, func(request pendingRequest) bool { return request.source == id })
+	d.requests, d.overdue = slices.DeleteFunc(d.requests, isFromSource), slices.DeleteFunc(d.overdue, isFromSource)
 	if d.isSingleSource {
 		d.resetAttempt()
 	}
@@ -118,25 +128,13 @@ func (c *Client) requestChunks(d *download, limit int) {
 		c.expireRequests(d)
 		c.expireAttempt(d)
 	}
-	for index := d.firstMissing; index < max(1, d.getChunkCount()) && len(d.requests) < limit; index++ {
-		isRequested := slices.ContainsFunc(d.requests, func(request pendingRequest) bool { return request.index == index })
-		if isRequested || d.receivedLater[index] {
-			continue
-		}
-		source, found := c.selectSource(d)
-		if !found {
-			break
-		}
-		if d.startedAt.IsZero() {
-			d.startedAt = c.config.GetTime()
-		}
-		expiry := c.config.GetTime().Add(d.getChunkTimeout())
-		d.requests = append(d.requests, pendingRequest{index, source, expiry})
-		c.config.WakeAt(expiry)
-		c.config.Send(source, &protocol.ChunkRequest{Object: d.id, Index: index})
+	// Repeating an overdue request can double the traffic, so it comes last, and only for an object that is needed now.
+	hasSource := c.requestMissingChunks(d, limit, false)
+	if hasSource && len(d.overdue) > 0 && !c.isLaterBlock(d.id) {
+		hasSource = c.requestMissingChunks(d, limit, true)
 	}
-	if len(d.requests) == 0 && limit > 0 {
-		// Every holder has failed. The chunks so far are dropped too if the first source may have lied about the size.
+	if !hasSource && len(d.requests) == 0 {
+		// Every holder has failed. The chunks so far are dropped too, unless a holder may only be slow.
 		if c.isResumable(d) {
 			d.failureCount, d.silent = d.failureCount+1, chain.Bitmap{}
 		} else {
@@ -148,22 +146,73 @@ func (c *Client) requestChunks(d *download, limit int) {
 	}
 }
 
+// requestMissingChunks requests the chunks that are not in flight, and reports whether it found a source for each.
+func (c *Client) requestMissingChunks(d *download, limit int, includesOverdue bool) (hasSource bool) {
+	for index := d.firstMissing; index < max(1, d.getChunkCount()) && len(d.requests) < limit; index++ {
+		hasIndex := func(request pendingRequest) bool { return request.index == index }
+		isAwaited := func(request pendingRequest) bool {
+			return request.index == index && !includesOverdue && !c.config.HasReached(request.expiry.Add(overdueChunkLifetime))
+		}
+		if d.receivedLater[index] || slices.ContainsFunc(d.requests, hasIndex) || slices.ContainsFunc(d.overdue, isAwaited) {
+			continue
+		}
+		requestLimit := maxRequestsPerSource
+		if slices.ContainsFunc(d.overdue, hasIndex) {
+			requestLimit = 1 // All sources may be busy at once, and would then all send the same chunks.
+		}
+		source, found := c.selectSource(d, requestLimit)
+		if !found {
+			return false
+		}
+		if d.startedAt.IsZero() {
+			d.startedAt = c.config.GetTime()
+		}
+		expiry := c.config.GetTime().Add(d.getChunkTimeout())
+		d.requests = append(d.requests, pendingRequest{index, source, expiry})
+		c.config.WakeAt(expiry)
+		c.config.Send(source, &protocol.ChunkRequest{Object: d.id, Index: index})
+	}
+	return true
+}
+
 // expireRequests rejects each source that has not answered a request in time.
 func (c *Client) expireRequests(d *download) {
 	for _, request := range slices.Clone(d.requests) {
 		if slices.Contains(d.sources, request.source) && c.config.IsDue(request.expiry) {
 			c.config.CountEvent("chunk timeout")
-			c.peers.Get(request.source).avoidedUntil = c.config.GetTime().Add(silentSourceDelay)
 			// Single sources that fall silent after a chunk must not readmit each other forever.
 			if !d.isSingleSource || d.size == 0 {
 				d.silent.Set(request.source)
 			}
-			d.rejectSource(request.source)
+			c.rejectSlowSource(d, request.source)
 		}
 	}
 }
 
-// expireAttempt abandons the first source of an attempt that has exceeded its timeout.
+// rejectSlowSource is rejectSource, but still accepts the chunks that id owes to the attempt.
+func (c *Client) rejectSlowSource(d *download, id chain.ValidatorID) {
+	source := c.peers.Get(id)
+	source.busyUntil = c.config.GetTime().Add(silentSourceDelay)
+	var owed []pendingRequest
+	for _, request := range d.requests {
+		if request.source == id {
+			source.overdueCount++
+			owed = append(owed, request)
+		}
+	}
+	// The list must not grow during an outage of all sources.
+	for _, request := range d.overdue {
+		if request.source == id && !slices.ContainsFunc(owed, func(later pendingRequest) bool { return later.index == request.index }) {
+			owed = append(owed, request)
+		}
+	}
+	if d.rejectSource(id); !d.isSingleSource {
+		d.overdue = append(d.overdue, owed...)
+	}
+}
+
+// expireAttempt replaces the sources of an attempt that has exceeded its timeout. If they have agreed on a false size,
+// the first chunk of an honest source contradicts it.
 func (c *Client) expireAttempt(d *download) {
 	timeout := nextBlockTimeout
 	switch {
@@ -173,9 +222,17 @@ func (c *Client) expireAttempt(d *download) {
 		d.startedAt = c.config.GetTime() // The wait for earlier blocks does not count.
 		return
 	}
-	if len(d.sources) > 0 && c.config.IsDue(d.startedAt.Add(timeout)) {
-		d.abandonPrimary()
+	if len(d.sources) == 0 || !c.config.IsDue(d.startedAt.Add(timeout)) {
+		return
 	}
+	if d.isSingleSource {
+		d.abandonPrimary()
+		return
+	}
+	for _, id := range slices.Clone(d.sources) {
+		c.rejectSlowSource(d, id)
+	}
+	d.failureCount, d.startedAt = d.failureCount+1, c.config.GetTime()
 }
 
 func (d *download) getChunkTimeout() time.Duration {
@@ -201,8 +258,9 @@ func (d *download) abandonPrimary() {
 	d.resetAttempt()
 }
 
-// selectSource returns a new source while d has room for one, and then the source with the fewest pending requests.
-func (c *Client) selectSource(d *download) (source chain.ValidatorID, found bool) {
+// selectSource returns a new source while d has room for one, and then the source with the fewest pending requests,
+// if those are below requestLimit. A source that owes overdue chunks gets one request at a time.
+func (c *Client) selectSource(d *download, requestLimit int) (source chain.ValidatorID, found bool) {
 	sourceLimit := maxSourceCount
 	if d.isSingleSource {
 		sourceLimit = 1
@@ -216,7 +274,7 @@ func (c *Client) selectSource(d *download) (source chain.ValidatorID, found bool
 		}
 		preferred, now := c.config.RemoveSuspects(candidates), c.config.GetTime()
 		if !d.isPersistent() { // The avoided peers include the honest ones that are merely slow.
-			preferred = preferred.Subtract(c.peers.SelectIDs(func(p *peer) bool { return now.Before(p.avoidedUntil) }))
+			preferred = preferred.Subtract(c.peers.SelectIDs(func(p *peer) bool { return p.isAvoided(now) }))
 		}
 		source, found = c.drawPeer(d, preferred)
 		if !found && len(d.sources) == 0 {
@@ -227,7 +285,7 @@ func (c *Client) selectSource(d *download) (source chain.ValidatorID, found bool
 			return source, true
 		}
 	}
-	fewest := maxRequestsPerSource
+	fewest := requestLimit
 	for _, id := range d.sources {
 		count := 0
 		for _, request := range d.requests {
@@ -235,7 +293,7 @@ func (c *Client) selectSource(d *download) (source chain.ValidatorID, found bool
 				count++
 			}
 		}
-		if count < fewest {
+		if count < fewest && (count == 0 || d.isPersistent() || c.peers.Get(id).overdueCount == 0) {
 			source, found, fewest = id, true, count
 		}
 	}
@@ -263,9 +321,17 @@ func (c *Client) drawPeer(d *download, candidates chain.Bitmap) (id chain.Valida
 // HandleChunk records a peer's answer to a request. Call Poll afterwards.
 func (c *Client) HandleChunk(from chain.ValidatorID, chunk *protocol.Chunk) {
 	isAnswered := func(request pendingRequest) bool { return request.index == chunk.Index && request.source == from }
-	isRequested := c.handleAncestryChunk(from, chunk)
+	isRequested, source := c.handleAncestryChunk(from, chunk), c.peers.Get(from)
+	source.overdueCount = max(0, source.overdueCount-1)
 	for _, d := range c.listRunningDownloads() {
-		if d.id == chunk.Object && slices.ContainsFunc(d.requests, isAnswered) {
+		if d.id != chunk.Object {
+			continue
+		}
+		isPrompt := slices.ContainsFunc(d.requests, isAnswered)
+		if isPrompt && !d.isPersistent() {
+			source.overdueCount = 0 // A source answers in order, so its earlier answers are lost.
+		}
+		if isPrompt || slices.ContainsFunc(d.overdue, isAnswered) {
 			isRequested, d.requests = true, slices.DeleteFunc(d.requests, isAnswered)
 			c.addChunk(d, from, chunk)
 		}
@@ -287,6 +353,8 @@ func (c *Client) addChunk(d *download, from chain.ValidatorID, chunk *protocol.C
 	case d.size == 0 && d.id.Kind == protocol.ObjectSnapshot && (chunk.Proof.Header.Height != d.id.Number || !c.isSnapshotCertified(chunk.Proof)):
 		// A snapshot is too large to download before its proof is checked.
 		c.penalizePeer(d, from)
+	case chunk.Index < d.firstMissing || d.receivedLater[chunk.Index]:
+		c.config.CountDrop("repeated chunk")
 	default:
 		if d.size == 0 {
 			d.primary, d.proof, d.size, d.receivedLater = from, chunk.Proof, chunk.Size, make(map[int]bool)

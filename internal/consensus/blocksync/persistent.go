@@ -25,7 +25,7 @@ func (d *download) isPersistent() bool { return d.persistentTimeout > 0 }
 func (c *Client) addPersistentDownloads(ordinary []*download) (downloads []*download) {
 	for _, d := range ordinary {
 		downloads = append(downloads, d)
-		if d.failureCount >= maxOrdinaryFailures && !d.isPersistent() {
+		if d.failureCount >= maxOrdinaryFailures && !d.isPersistent() && !c.isLaterBlock(d.id) {
 			downloads = append(downloads, c.getPersistentDownload(d))
 		}
 	}

@@ -39,10 +39,13 @@ func (c *Client) isWorthDownloading(offer protocol.SnapshotOffer) bool {
 	return offer.Height > c.height+1+max(c.roster.Parameters.SnapshotBlocks/4, uint64(offer.Size/peakBlockSize))
 }
 
-// isResumable reports whether the chunks of d outlast the failure of all sources: a third of the stake has confirmed
-// its size, and some source may only be unreachable.
+// isResumable reports whether the attempt of d outlasts the failure of all sources, since some source may only be slow
+// or unreachable. A snapshot's does only if a third of the stake has confirmed its size.
 func (c *Client) isResumable(d *download) bool {
-	return d.id.Kind == protocol.ObjectSnapshot && d.file != nil && d != c.fallback.download && d.size == d.sizeLimit && !d.isSingleSource && d.silent.Count() > 0
+	if d.id.Kind == protocol.ObjectSnapshot && (d == c.fallback.download || d.size != 0 && d.size != d.sizeLimit) {
+		return false
+	}
+	return !d.isSingleSource && d.silent.Count() > 0
 }
 
 // storeSnapshotChunk is writeChunk, and extends the deadlines of d.
