@@ -30,7 +30,7 @@ func DecodeBacklog(data []byte, start Checkpoint) (Page, error) {
 	reader, page := wire.NewReader(data), Page{Start: start}
 	reader.Uint8()
 	for reader.Err() == nil && reader.Len() > 0 && data[len(data)-reader.Len()] != 0 {
-		page.Received = append(page.Received, readReceivedEntry(reader, start.Count+uint64(len(page.Received))))
+		page.Received = append(page.Received, ReadReceivedEntry(reader, start.Count+uint64(len(page.Received))))
 	}
 	if err := finishPadded(reader); err != nil {
 		return Page{}, fmt.Errorf("ledger: decode backlog: %w", err)

@@ -307,7 +307,7 @@ func DecodeArrivals(data []byte, start Checkpoint, nearHeight uint64) (*Arrivals
 	}
 	arrivals.Page.Start = start
 	for reader.Err() == nil && reader.Len() > 0 && data[len(data)-reader.Len()] != 0 {
-		entry := readReceivedEntry(reader, start.Count+uint64(len(arrivals.Page.Received)))
+		entry := ReadReceivedEntry(reader, start.Count+uint64(len(arrivals.Page.Received)))
 		entry.Height = 1 + arrivals.Height - entry.Height
 		arrivals.Page.Received = append(arrivals.Page.Received, entry)
 	}

@@ -148,12 +148,12 @@ func (p *Page) ReadFrom(reader *wire.Reader, known []Transaction) {
 		p.Sent = append(p.Sent, readSentEntry(reader, p.Start.Count+uint64(index), known))
 	}
 	for index := range codec.ReadCount(reader, math.MaxInt, 4) {
-		p.Received = append(p.Received, readReceivedEntry(reader, p.Start.Count+uint64(index)))
+		p.Received = append(p.Received, ReadReceivedEntry(reader, p.Start.Count+uint64(index)))
 	}
 }
 
-// readReceivedEntry reads the entry at index of its chain.
-func readReceivedEntry(reader *wire.Reader, index uint64) ReceivedEntry {
+// ReadReceivedEntry reads the entry at index of its chain.
+func ReadReceivedEntry(reader *wire.Reader, index uint64) ReceivedEntry {
 	entry := ReceivedEntry{Index: index, Height: reader.Uvarint(), Sender: codec.ReadAccountNumber(reader), Sequence: reader.Uvarint(), Amount: reader.Uvarint()}
 	switch entry.Sender / MaxAccounts {
 	case 1:

@@ -26,6 +26,12 @@ func GetSentKey(account uint32) ChainKey { return 2 * ChainKey(account) }
 // GetReceivedKey returns the key of an account's received chain.
 func GetReceivedKey(account uint32) ChainKey { return 2*ChainKey(account) + 1 }
 
+// IsSent reports whether k is a result of GetSentKey.
+func (k ChainKey) IsSent() bool { return k%2 == 0 }
+
+// GetAccount returns the account whose chain k names.
+func (k ChainKey) GetAccount() uint32 { return uint32(k / 2) }
+
 // Link is the position of a hash chain before a block that extended it.
 type Link struct {
 	Checkpoint

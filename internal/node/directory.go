@@ -31,6 +31,8 @@ const (
 	DataDirectory  = "data"
 	// HistoryDirectory is inside DataDirectory.
 	HistoryDirectory = "history"
+	// indexDirectory is inside DataDirectory, and holds only files that the running process has derived from blocks.
+	indexDirectory = "index"
 )
 
 // unusedMarkerFile is in KeysDirectory from the creation of the keys until their first installation or start. It holds

@@ -128,6 +128,7 @@ func (n *Node) onCommit(commit replica.Commit) {
 	n.committedAt.Store(new(time.Now()))
 	previous := n.chainState.Swap(state)
 	n.mixer.SetChainState(state)
+	n.pages.committed.notify()
 	n.updateHistoryTip()
 	if previous == nil || previous.Directory.Roster.Epoch != roster.Epoch {
 		n.watcher.SetRoster(roster)

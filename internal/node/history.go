@@ -60,8 +60,6 @@ func (n *Node) openHistory() error {
 	if err != nil {
 		return fmt.Errorf("open history: %w", err)
 	}
-	n.pages.readLogged, n.pages.fetchCoded = n.replica.ReadRecord, n.history.ReadRecordPrivately
-	n.pages.maxBytes = maxPrefetchedBytes
 	n.updateHistoryTip()
 	n.replica.SetBackfillFilter(n.history.NeedsBackfill)
 	n.replica.SetProofArchive(n.history.ReadProof)

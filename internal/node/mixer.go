@@ -35,7 +35,7 @@ func (n *Node) createMixer() *mix.Mixer {
 			return slices.ContainsFunc([]egress.Class{egress.ClassBulk, egress.ClassExitShard, egress.ClassQuorumShard}, n.transport.mesh.IsSending)
 		},
 		GetPhoneBacklog: func() int { return n.transport.scheduler.GetQueuedBytes(egress.ClassMix) },
-		ListPhones:      n.transport.listPhones, Answer: n.answerFromCommitted, IsFetching: n.pages.isFetching,
+		ListPhones:      n.transport.listPhones, Answer: n.answerFromCommitted, Prepare: n.pages.prepareRequest, IsFetching: n.pages.isFetching,
 		CountDelayedFrames: func() uint64 { return n.transport.phones.GetStatistics().DelayedFrames },
 		ReadTransition:     n.ReadTransition, Links: watchedLinks{n.transport.mesh},
 		GetDatagramCosts:     n.transport.getDatagramCosts,
@@ -48,7 +48,7 @@ func (n *Node) createMixer() *mix.Mixer {
 // answerRequests passes the decoded requests to answerBatch, which is that of a State or of a View.
 func (n *Node) answerRequests(encoded [][]byte, answerBatch func([]ledger.Request, ledgerstate.BlockSource, int) [][]byte) [][]byte {
 	requests := n.ledgerState.Load().DecodeRequests(encoded)
-	return ledger.SetUnpackFailures(answerBatch(requests, n.pages.getLocalBlocks(), message.AnswerSize), requests, message.AnswerSize)
+	return ledger.SetUnpackFailures(answerBatch(requests, n.pages.getAnswerSource(), message.AnswerSize), requests, message.AnswerSize)
 }
 
 // answerFromCommitted answers nothing while the validator is catching up.
@@ -71,9 +71,7 @@ func (n *Node) onPrevoteQuorum(slot uint64) { n.mixer.SetPrevotedSlot(slot) }
 // submitRequests gives the replica the transactions whose delay has ended, and the time at which the mix drains.
 func (n *Node) submitRequests() {
 	var transactions [][]byte
-	requests := n.ledgerState.Load().DecodeRequests(n.mixer.TakeRequests(time.Now()))
-	n.queuePageRequests(requests)
-	for _, request := range requests {
+	for _, request := range n.ledgerState.Load().DecodeRequests(n.mixer.TakeRequests(time.Now())) {
 		if len(request.Transactions) > 0 {
 			transactions = append(transactions, request.Transactions)
 		}

@@ -14,12 +14,10 @@ import (
 	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/ledger"
 	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
-	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 	"github.com/bilvana/mixledger/internal/storage/store"
 )
 
-// The mixer's goroutine never waits for other validators. An exit answers each request for a page once in advance,
-// which fetches the old blocks, and the real answer then finds their entries in memory.
+// The last stage of a pageLoader fetches the blocks that have left the block log.
 const (
 	// maxFetchesPerPage gives a page of at least ledger.AccumulatorInterval entries.
 	maxFetchesPerPage   = 2 * ledger.AccumulatorInterval
@@ -30,19 +28,7 @@ const (
 
 var errPrefetchLimit = errors.New("prefetch limit is reached")
 
-type pagePrefetch struct {
-	readLogged func(height uint64) (store.Record, error)
-	fetchCoded func(ctx context.Context, height uint64) (store.Record, error)
-	// maxBytes is maxPrefetchedBytes, except in tests.
-	maxBytes int64
-	entries  ledgerstate.EntryCache
-	// requests belongs to the replica's goroutine.
-	requests []ledger.Request
-	// runningCount is the number of requests that are being answered in advance.
-	runningCount atomic.Int32
-}
-
-func (p *pagePrefetch) isFetching() bool { return p.runningCount.Load() > 0 }
+func (p *pageLoader) isFetching() bool { return p.fetchingCount.Load() > 0 }
 
 // blockSourceFunc implements ledgerstate.BlockSource.
 type blockSourceFunc func(height uint64) (store.Record, error)
@@ -50,11 +36,6 @@ type blockSourceFunc func(height uint64) (store.Record, error)
 func (f blockSourceFunc) ReadBlock(height uint64) (body, results []byte, err error) {
 	record, err := f(height)
 	return record.Body, record.Results, err
-}
-
-// getLocalBlocks returns the source of the real answers, which does not use the network.
-func (p *pagePrefetch) getLocalBlocks() ledgerstate.BlockSource {
-	return p.entries.NewReadingSource(blockSourceFunc(p.readLogged))
 }
 
 // getPageHeight returns the height at which the page for request ends, or 0 if it asks for none.
@@ -80,24 +61,11 @@ func getPageHeight(state *ledgerstate.State, request *ledger.Request) uint64 {
 	return account.Received.Height
 }
 
-// queuePageRequests keeps for prefetchPages the requests that may need old blocks.
-func (n *Node) queuePageRequests(requests []ledger.Request) {
-	if !n.history.HasOldBlocks() {
-		return
-	}
-	for _, request := range requests {
-		if request.Query != nil || request.Submission.End.Count > 0 {
-			n.pages.requests = append(n.pages.requests, request)
-		}
-	}
-}
-
 // prefetchPages starts fetches at two fixed times of each slot, so that a fetch does not show when a packet arrived.
 func (n *Node) prefetchPages(ctx context.Context) error {
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentPages)
 	defer func() { _ = group.Wait() }() // No task returns an error.
-	taken := make(chan []ledger.Request, 1)
 	for {
 		parameters, offset := n.chainState.Load().Directory.Roster.Parameters, n.getSlotOffset()
 		delay := parameters.BlockInterval + parameters.HandoffOffset/2 - offset
@@ -111,34 +79,35 @@ func (n *Node) prefetchPages(ctx context.Context) error {
 			return ctx.Err()
 		case <-time.After(gridtimer.ClampDelay(delay)):
 		}
-		if !n.history.HasOldBlocks() {
-			continue
+		if requests := n.pages.takeReadyFetches(time.Now()); n.history.HasOldBlocks() {
+			n.pages.startPrefetches(ctx, &group, requests)
 		}
-		err := n.callReplica(ctx, func(time.Time) {
-			n.submitRequests()
-			taken <- n.pages.requests
-			n.pages.requests = nil
-		})
-		if err != nil {
-			return err
-		}
-		n.pages.startPrefetches(ctx, &group, n.ledgerState.Load(), <-taken)
 	}
+}
+
+// takeReadyFetches returns the requests for coded blocks whose delay at the exit has ended.
+func (p *pageLoader) takeReadyFetches(now time.Time) (ready []pageRequest) {
+	for _, request := range p.coded.takeRequests(now.Add(-2 * p.lifetime)) {
+		if request.ReadyAt.After(now) {
+			p.coded.addRequest(request)
+		} else {
+			ready = append(ready, request)
+		}
+	}
+	return ready
 }
 
 // startPrefetches starts with the oldest pages, since recent ones may need no fetch. Every second page is a random
 // one, so that no sender can exclude the others by naming older heights.
-func (p *pagePrefetch) startPrefetches(
-	ctx context.Context, group *errgroup.Group, state *ledgerstate.State, requests []ledger.Request,
-) {
+func (p *pageLoader) startPrefetches(ctx context.Context, group *errgroup.Group, requests []pageRequest) {
 	type page struct {
-		request ledger.Request
+		request pageRequest
 		height  uint64
 	}
 	var pages []page
-	for index := range requests {
-		if height := getPageHeight(state, &requests[index]); height > 0 {
-			pages = append(pages, page{requests[index], height})
+	for _, request := range requests {
+		if height := getPageHeight(p.getState(), request.decoded); height > 0 {
+			pages = append(pages, page{request, height})
 		}
 	}
 	slices.SortFunc(pages, func(a, b page) int { return cmp.Compare(a.height, b.height) })
@@ -165,10 +134,15 @@ func (p *pagePrefetch) startPrefetches(
 			readBytes.Add(int64(len(record.Body) + len(record.Results)))
 			return record, err
 		})
-		p.runningCount.Add(1)
+		// A guard answers before any fetch can end, so no reply is held for its queries.
+		var fetchingCount int32
+		if !next.request.IsRelayed {
+			fetchingCount = 1
+		}
+		p.fetchingCount.Add(fetchingCount)
 		group.Go(func() error {
-			defer p.runningCount.Add(-1)
-			state.AnswerBatch([]ledger.Request{next.request}, p.entries.NewFillingSource(source), message.AnswerSize)
+			defer p.fetchingCount.Add(-fetchingCount)
+			p.loadPages([]pageRequest{next.request}, ledgerstate.PageSource{Cache: &p.entries, Index: p.index, Blocks: source})
 			return nil
 		})
 	}

@@ -5,12 +5,15 @@ import (
 	"crypto/ed25519"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
+	"github.com/bilvana/mixledger/internal/mixnet/mix"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 	"github.com/bilvana/mixledger/internal/storage/store"
 )
@@ -28,7 +31,7 @@ type pageFixture struct {
 	key        ed25519.PrivateKey
 	chainID    chain.Hash
 	state      *ledgerstate.State
-	pages      pagePrefetch
+	pages      *pageLoader
 	fetchCount atomic.Int32
 }
 
@@ -55,7 +58,8 @@ func newPageFixture(t *testing.T, blockCount int, maxBytes int64) *pageFixture {
 		records = append(records, store.Record{Body: execution.Body, Results: execution.Results})
 	}
 	state.Commit(state.Execute(uint64(blockCount)+1, nil, 1<<20)) // The state keeps its last block.
-	f.pages.maxBytes = maxBytes
+	f.pages = newPageLoader(time.Hour)
+	f.pages.maxBytes, f.pages.getState = maxBytes, func() *ledgerstate.State { return state }
 	f.pages.readLogged = func(uint64) (store.Record, error) { return store.Record{}, store.ErrNotFound }
 	f.pages.fetchCoded = func(_ context.Context, height uint64) (store.Record, error) {
 		f.fetchCount.Add(1)
@@ -72,9 +76,9 @@ func (f *pageFixture) fetchPage(end ledger.Checkpoint) *ledger.Page {
 	requireNoError(f.t, err)
 	requests := []ledger.Request{request}
 	var group errgroup.Group
-	f.pages.startPrefetches(f.t.Context(), &group, f.state, requests)
+	f.pages.startPrefetches(f.t.Context(), &group, []pageRequest{{decoded: &request}})
 	requireNoError(f.t, group.Wait())
-	sealed := f.state.AnswerBatch(requests, f.pages.getLocalBlocks(), message.AnswerSize)[0]
+	sealed := f.state.AnswerBatch(requests, f.pages.getAnswerSource(), message.AnswerSize)[0]
 	if sealed == nil {
 		f.t.Fatalf("the page that ends at entry %d has no answer", end.Count)
 	}
@@ -116,5 +120,32 @@ func TestRepeatedRequestForAnOldPageFetchesNothing(t *testing.T) {
 	f.fetchPage(account.Sent)
 	if count := f.fetchCount.Load(); count != ledger.AccumulatorInterval {
 		t.Fatalf("two requests fetched %d blocks, expected %d", count, ledger.AccumulatorInterval)
+	}
+}
+
+func TestFetchWaitsForTheExitsDelayAndHoldsNoReplyForAGuard(t *testing.T) {
+	for _, isRelayed := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newPageFixture(t, 1, maxPrefetchedBytes)
+			fetchCoded := f.pages.fetchCoded
+			f.pages.fetchCoded = func(ctx context.Context, height uint64) (store.Record, error) {
+				time.Sleep(time.Second)
+				return fetchCoded(ctx, height)
+			}
+			query := ledger.Query{Kind: ledger.QuerySent, Account: 1}
+			pending := mix.PendingRequest{Data: query.Sign(f.chainID, f.key), ReadyAt: time.Now().Add(time.Second), IsRelayed: isRelayed}
+			f.pages.coded.addRequest(selectPageRequests(f.state, []pageRequest{{PendingRequest: pending}})[0])
+			if early := f.pages.takeReadyFetches(time.Now()); len(early) > 0 {
+				t.Fatal("the fetch starts before the end of the exit's delay")
+			}
+			var group errgroup.Group
+			f.pages.startPrefetches(t.Context(), &group, f.pages.takeReadyFetches(pending.ReadyAt))
+			if f.pages.isFetching() == isRelayed {
+				t.Errorf("replies are held: %t, and the request is relayed: %t", f.pages.isFetching(), isRelayed)
+			}
+			if requireNoError(t, group.Wait()); f.pages.isFetching() || f.fetchCount.Load() != 1 {
+				t.Errorf("after %d fetches, replies are held: %t", f.fetchCount.Load(), f.pages.isFetching())
+			}
+		})
 	}
 }

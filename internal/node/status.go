@@ -176,7 +176,7 @@ func (n *Node) GetStatus() Status {
 	status.History = n.history.GetStatus(status.DiskFreeBytes)
 	components := map[string]map[string]uint64{
 		"mesh": meshTotals.Drops, "egress": egressTotals.Drops, "phonelink": phoneTotals.Drops,
-		"mix": status.Mix.Drops, "replica": status.Replica.Drops,
+		"mix": status.Mix.Drops, "replica": status.Replica.Drops, "pages": n.pages.countDrops(),
 		"node": {"inbox_full": n.inbox.getDropCount(), "malformed_heartbeat": n.malformedHeartbeats.Load(), "invalid_summary": n.refusedSummaries.Load()},
 	}
 	status.PhoneAccess, components["websocket"] = n.getPhoneAccess()

@@ -35,6 +35,12 @@ func (s *stepTimer) getBusyTime() time.Duration {
 	return s.finishedTime + s.getRunningTime()
 }
 
+func (s *stepTimer) isRunning() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return !s.startedAt.IsZero()
+}
+
 func (s *stepTimer) isBlocked() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

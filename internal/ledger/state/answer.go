@@ -44,7 +44,9 @@ type reply struct {
 	arrivals           []arrivalsPath
 	secondPart         []byte
 	walk, arrivalsWalk *walk
-	needsSealedKey     bool
+	// search is the walk of findExecuted.
+	search         *walk
+	needsSealedKey bool
 	// isAuthentic is set if the query or a submitted transaction is the account's. minSequence is the lowest sequence
 	// number of such a transaction, and bounds how far back the submission may page.
 	isAuthentic bool
@@ -55,12 +57,62 @@ type reply struct {
 // an unknown account, a request that the account's key did not sign, an unavailable page, and in format 1.
 //
 // Only requests for a page read history, which may be nil. Those reads are bounded per call; when the
-// bound is reached, pages are shorter. Senders choose the order of requests, so pages are read in a random one.
+// bound is reached, pages are shorter. A caller with a deadline passes a PageSource that LoadPages has filled. Senders choose the order of requests, so pages are read in a random one.
 func (s *State) AnswerBatch(requests []ledger.Request, history BlockSource, size int) [][]byte {
 	return s.answerBatch(nil, requests, history, size)
 }
 
 func (s *State) answerBatch(view *View, requests []ledger.Request, history BlockSource, size int) [][]byte {
+	replies, reader := s.planReplies(view, requests, history, false, size)
+	reader.buildPages()
+	sealed := make([][]byte, len(replies))
+	parallel.RunRanges(len(replies), minParallelAnswers, func(start, end int) { sealReplies(sealed[start:end], replies[start:end], size) })
+	return sealed
+}
+
+// LoadResult tells how far LoadPages has come with a request.
+type LoadResult uint8
+
+// Load results.
+const (
+	// LoadComplete means that the cache has all entries that the answer needs, which may be none.
+	LoadComplete LoadResult = iota
+	// LoadLacksBlock means that the source lacks a block.
+	LoadLacksBlock
+	// LoadUnfinished means that the call has reached its bound on reads. Another call continues from the cache.
+	LoadUnfinished
+)
+
+// LoadPages adds to source.Cache the entries that AnswerBatch needs for requests and size.
+func (s *State) LoadPages(requests []ledger.Request, source PageSource, size int) []LoadResult {
+	replies, _ := s.planReplies(nil, requests, source, true, size)
+	results := make([]LoadResult, len(replies))
+	for index := range replies {
+		for _, current := range [...]*walk{replies[index].search, replies[index].walk, replies[index].arrivalsWalk} {
+			switch {
+			case current == nil:
+			case current.isWaiting:
+				results[index] = LoadUnfinished
+			case current.lacksBlock:
+				results[index] = max(results[index], LoadLacksBlock)
+			}
+		}
+	}
+	return results
+}
+
+// MayReadBlocks reports whether the answer to request may need entries from blocks.
+func (s *State) MayReadBlocks(request *ledger.Request) bool {
+	if query := request.Query; query != nil {
+		return query.Kind == ledger.QuerySent || query.Kind == ledger.QueryReceived || query.Kind == ledger.QueryArrivals
+	}
+	account, _ := s.GetAccount(request.Account)
+	isClosed := func(sequence uint64) bool { return !account.Sequences.IsOpen(sequence) }
+	return request.Submission.End.Count > 0 || slices.ContainsFunc(request.Sequences, isClosed)
+}
+
+// planReplies does all of answerBatch that depends on the state or on history.
+func (s *State) planReplies(view *View, requests []ledger.Request, history BlockSource, fillsCache bool, size int) ([]reply, *historyReader) {
 	replies := make([]reply, len(requests))
 	var queries []*reply
 	for index := range requests {
@@ -71,7 +123,8 @@ func (s *State) answerBatch(view *View, requests []ledger.Request, history Block
 	s.verifySignatures(queries)
 	dropForged(queries)
 	reader, unproven := s.buildStatements(view, replies, size)
-	reader.source = history
+	reader.setSource(history)
+	reader.fillsCache = fillsCache
 	s.verifySignatures(unproven)
 	reader.findExecuted(unproven)
 	dropForged(unproven)
@@ -89,11 +142,7 @@ func (s *State) answerBatch(view *View, requests []ledger.Request, history Block
 		}
 	}
 	reader.completeWalks(1)
-	reader.buildPages()
-
-	sealed := make([][]byte, len(replies))
-	parallel.RunRanges(len(replies), minParallelAnswers, func(start, end int) { sealReplies(sealed[start:end], replies[start:end], size) })
-	return sealed
+	return replies, reader
 }
 
 // verifySignatures marks each reply as authentic whose query, or any of whose transactions, has a valid signature.
@@ -144,7 +193,6 @@ func (r *reply) markAuthentic(sequence uint64) {
 // findExecuted marks each other submission as authentic if one of its transactions is in the latest maxPageReads blocks
 // of its account. A key that has been replaced since signed that transaction. The search gets a third of the reads.
 func (r *historyReader) findExecuted(submissions []*reply) {
-	searches := make(map[*reply]*walk)
 	for _, index := range rand.Perm(len(submissions)) {
 		current := submissions[index]
 		if current.isAuthentic {
@@ -152,17 +200,20 @@ func (r *historyReader) findExecuted(submissions []*reply) {
 		}
 		statement := current.statement
 		if closed := slices.DeleteFunc(slices.Clone(current.request.Sequences), statement.Sequences.IsOpen); len(closed) > 0 {
-			searches[current] = &walk{
+			current.search = &walk{
 				key: ledger.GetSentKey(statement.Number), maxSize: math.MaxInt32,
 				submission: current.request, minSequence: slices.Min(closed),
 			}
-			r.planWalk(searches[current], statement.Sent, ledger.Checkpoint{})
+			r.planWalk(current.search, statement.Sent, ledger.Checkpoint{})
 		}
 	}
 	r.completeWalks(3)
 	r.discardWalks()
-	for current, search := range searches {
-		for _, blockSegment := range search.segments {
+	for _, current := range submissions {
+		if current.search == nil {
+			continue
+		}
+		for _, blockSegment := range current.search.segments {
 			for _, entry := range blockSegment.sent {
 				if discloseEntry(current.request, entry).Transaction != nil {
 					current.markAuthentic(entry.Sequence)
@@ -176,7 +227,7 @@ func (r *historyReader) findExecuted(submissions []*reply) {
 func dropForged(replies []*reply) {
 	for _, current := range replies {
 		if !current.isAuthentic {
-			*current = reply{request: new(ledger.Request)}
+			*current = reply{request: new(ledger.Request), search: current.search}
 		}
 	}
 }

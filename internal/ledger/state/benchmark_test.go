@@ -12,6 +12,8 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/storage/blockindex"
+	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
 // newZipfSampler draws accounts with probability proportional to rank^-exponent.
@@ -136,11 +138,35 @@ func runPeakBenchmarks(b *testing.B, accountCount int) {
 		}
 		runStage(name, func(*testing.B) { view.AnswerBatch(requests, f, testAnswerSize) })
 	}
+	runPageBenchmarks(f, runStage)
+}
+
+// runPageBenchmarks measures the newest received pages of the phones that one of 80 guards has at the design point.
+func runPageBenchmarks(f *fixture, runStage func(string, func(*testing.B))) {
+	const phoneCount = 750
+	newIndex := func() *blockindex.Store {
+		fs, err := vfs.OpenOS(f.t.(*testing.B).TempDir())
+		requireNoError(f.t, err)
+		return newTestIndex(fs)
+	}
 	runStage("ScanBlock", func(b *testing.B) {
 		reader := newHistoryReader(f.state.next.protocol, 0, nil, nil)
-		reader.source = f
-		requireNoError(b, reader.readSegments(uint64(len(f.blocks)), map[ledger.ChainKey]*segment{ledger.GetSentKey(1): {}, ledger.GetReceivedKey(2): {}}))
+		reader.setSource(f)
+		_, err := reader.readSegments(uint64(len(f.blocks)), []ledger.ChainKey{ledger.GetSentKey(1), ledger.GetReceivedKey(2)})
+		requireNoError(b, err)
 	})
+	runStage("IndexBlock", func(b *testing.B) { requireNoError(b, f.state.IndexLastBlock(newIndex())) })
+	requests := f.listPageRequests(ledger.QueryReceived, int(f.state.summary.AccountCount)/10)[:phoneCount]
+	source := PageSource{Cache: new(EntryCache), Index: newIndex(), Blocks: f, WritesIndex: true}
+	for slices.Max(f.state.LoadPages(requests, source, testAnswerSize)) == LoadUnfinished {
+		continue
+	}
+	runStage("LoadPages", func(b *testing.B) {
+		cache := new(EntryCache)
+		f.state.LoadPages(requests, PageSource{Cache: cache, Index: source.Index}, testAnswerSize)
+		b.ReportMetric(float64(len(cache.segments)), "index-reads")
+	})
+	runStage("AnswerPages", func(*testing.B) { f.state.AnswerBatch(requests, PageSource{Cache: source.Cache}, testAnswerSize) })
 }
 
 // BenchmarkPayout approves and pays one row per account, in random order, in one block.

@@ -12,8 +12,8 @@ const (
 	segmentBytes, sentEntryBytes, receivedEntryBytes = 256, 192, 48
 )
 
-// EntryCache keeps the entries that pages took from committed blocks, so that another answer does not read those
-// blocks again. Its size does not depend on theirs. The zero value is empty, and it is safe for concurrent use.
+// EntryCache keeps the entries that State.LoadPages has taken from committed blocks, so that an answer need not read those
+// blocks. Its size does not depend on theirs. The zero value is empty, and it is safe for concurrent use.
 type EntryCache struct {
 	mutex    sync.Mutex
 	segments map[segmentID]*segment // immutable values
@@ -26,36 +26,14 @@ type segmentID struct {
 	key    ledger.ChainKey
 }
 
-// cachedSource is a BlockSource for which AnswerBatch consults cache first. The zero value has no cache.
-type cachedSource struct {
-	BlockSource
-	cache     *EntryCache
-	isFilling bool
-}
-
-// NewReadingSource returns a source for AnswerBatch that reads blocks only for entries that c lacks.
-func (c *EntryCache) NewReadingSource(blocks BlockSource) BlockSource {
-	return cachedSource{BlockSource: blocks, cache: c}
-}
-
-// NewFillingSource is NewReadingSource, and adds those entries to c. It is not for a View, whose block may be dropped.
-func (c *EntryCache) NewFillingSource(blocks BlockSource) BlockSource {
-	return cachedSource{BlockSource: blocks, cache: c, isFilling: true}
-}
-
-func (s cachedSource) getSegment(height uint64, key ledger.ChainKey) *segment {
-	if s.cache == nil {
+// getSegment returns nil if c is nil or lacks id.
+func (c *EntryCache) getSegment(id segmentID) *segment {
+	if c == nil {
 		return nil
 	}
-	s.cache.mutex.Lock()
-	defer s.cache.mutex.Unlock()
-	return s.cache.segments[segmentID{height, key}]
-}
-
-func (s cachedSource) addSegment(key ledger.ChainKey, added *segment) {
-	if s.isFilling {
-		s.cache.addSegment(segmentID{added.height, key}, added)
-	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.segments[id]
 }
 
 // addSegment evicts the oldest segments, but never those of the latest page.

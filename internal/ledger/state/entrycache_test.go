@@ -11,13 +11,12 @@ func TestEntryCacheIsBoundedAndKeepsTheLatestPage(t *testing.T) {
 	for _, entryCount := range []int{10_000, maxEntryCacheBytes / receivedEntryBytes} {
 		var cache EntryCache
 		entries, key := make([]ledger.ReceivedEntry, entryCount), ledger.GetReceivedKey(1)
-		source := cache.NewFillingSource(nil).(cachedSource)
 		for height := range uint64(addedCount) {
-			source.addSegment(key, &segment{height: height, received: entries})
+			cache.addSegment(segmentID{height, key}, &segment{height: height, received: entries})
 		}
 		keptCount := max(minBatchReads, maxEntryCacheBytes/(segmentBytes+entryCount*receivedEntryBytes))
 		for height := range addedCount {
-			isKept := source.getSegment(uint64(height), key) != nil
+			isKept := cache.getSegment(segmentID{uint64(height), key}) != nil
 			if isKept != (height >= addedCount-keptCount) {
 				t.Fatalf("with %d entries in a block, height %d is kept: %t", entryCount, height, isKept)
 			}

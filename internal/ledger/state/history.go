@@ -1,16 +1,14 @@
 package state
 
 import (
-	"bytes"
 	"cmp"
-	"errors"
 	"slices"
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
-// Bounds on the history that one AnswerBatch call reads.
+// Bounds on the history that one call of AnswerBatch or LoadPages reads. Only a block that is decoded counts for the batch.
 const (
 	maxBatchReads     = 96
 	maxBatchReadBytes = 128 << 20
@@ -22,24 +20,7 @@ const (
 	maxChainWalks = 32
 	// maxHintSize exceeds the outcome summary of any transaction in a phone's packet. A longer one is left out if it does not fit.
 	maxHintSize = 256
-	// maxDisclosedSize exceeds the size of any transaction that a phone's request can hold in packed form.
-	maxDisclosedSize = 2048
 )
-
-// BlockSource reads committed blocks.
-type BlockSource interface {
-	ReadBlock(height uint64) (body, results []byte, err error)
-}
-
-// segment is the blockSegment of one hash chain that one block added.
-type segment struct {
-	height   uint64
-	start    ledger.Link
-	sent     []ledger.SentEntry
-	received []ledger.ReceivedEntry
-}
-
-func (s *segment) countEntries() uint64 { return uint64(len(s.sent) + len(s.received)) }
 
 // walk collects one page by following the links of a hash chain from newer to older blocks.
 type walk struct {
@@ -63,12 +44,15 @@ type walk struct {
 	maxLongSize int
 	segments    []segment // newest first
 	page        *ledger.Page
+	// isWaiting is set while historyReader.waiting has the walk, and lacksBlock if an unavailable block has ended it.
+	isWaiting, lacksBlock bool
 }
 
 // historyReader runs the walks of one batch. Walks that wait for the same block
 // share one read and one scan of it.
 type historyReader struct {
-	source                BlockSource
+	source                PageSource
+	fillsCache            bool
 	protocol              *chain.Protocol
 	lastHeight            uint64
 	lastBody, lastResults []byte
@@ -100,8 +84,12 @@ func (r *historyReader) planWalk(next *walk, head, end ledger.Checkpoint) {
 		next.rank = r.walkCounts[next.key]
 		r.walkCounts[next.key]++
 		r.walks = append(r.walks, next)
-		r.waiting[next.position.Height] = append(r.waiting[next.position.Height], next)
+		r.enqueueWalk(next)
 	}
+}
+
+func (r *historyReader) enqueueWalk(next *walk) {
+	r.waiting[next.position.Height], next.isWaiting = append(r.waiting[next.position.Height], next), true
 }
 
 // completeWalks advances the walks until the reads reach the batch's bounds, divided by divisor. Each chain gets its
@@ -111,7 +99,7 @@ func (r *historyReader) completeWalks(divisor int) {
 	minReadCount := r.readCount + minBatchReads/divisor
 	canAdvance := func(current *walk) bool {
 		hasBudget := r.readCount < minReadCount || r.readCount < maxBatchReads/divisor && r.readBytes < maxBatchReadBytes/divisor
-		return hasBudget && slices.Contains(r.waiting[current.position.Height], current)
+		return hasBudget && current.isWaiting
 	}
 	for _, current := range r.walks {
 		for !current.hasPage() && canAdvance(current) {
@@ -144,116 +132,29 @@ func (w *walk) hasPage() bool {
 }
 
 // advanceWalks moves every walk that waits for height past that block. A walk
-// ends if the block is unavailable; the phone then asks another exit.
+// ends if the block is unavailable; the phone then asks again.
 func (r *historyReader) advanceWalks(height uint64) {
 	walks := r.waiting[height]
 	delete(r.waiting, height)
-	segments := make(map[ledger.ChainKey]*segment, len(walks))
-	for _, current := range walks {
-		segments[current.key] = nil
-	}
-	r.loadSegments(height, segments)
-	for _, current := range walks {
-		loaded := segments[current.key]
+	advanceWalk := func(current *walk, loaded *segment) {
+		current.isWaiting, current.lacksBlock = false, loaded == nil
 		if loaded != nil && current.consumeSegment(*loaded) && current.position.Height < height {
-			r.waiting[current.position.Height] = append(r.waiting[current.position.Height], current)
+			r.enqueueWalk(current)
 		}
 	}
-}
-
-// loadSegments sets each value of segments from the source's cache or else from the block, or to nil.
-func (r *historyReader) loadSegments(height uint64, segments map[ledger.ChainKey]*segment) {
-	cached, _ := r.source.(cachedSource)
-	missing := make(map[ledger.ChainKey]*segment, len(segments))
-	for key := range segments {
-		segments[key] = cached.getSegment(height, key)
-		if segments[key] == nil {
-			missing[key] = &segment{height: height}
+	var missingKeys []ledger.ChainKey
+	var remaining []*walk
+	for _, current := range walks {
+		if found := r.findSegment(height, current.key); found != nil {
+			advanceWalk(current, found)
+		} else {
+			missingKeys, remaining = append(missingKeys, current.key), append(remaining, current)
 		}
 	}
-	if len(missing) == 0 || r.readSegments(height, missing) != nil {
-		return
-	}
-	for key, read := range missing {
-		segments[key] = read
-		cached.addSegment(key, read)
-	}
-}
-
-func (r *historyReader) readBlock(height uint64) (body, results []byte, err error) {
-	r.readCount++
-	switch {
-	case height == r.lastHeight && r.lastResults != nil:
-		body, results = r.lastBody, r.lastResults
-	case r.source == nil:
-		err = errors.New("no block source")
-	default:
-		body, results, err = r.source.ReadBlock(height)
-	}
-	r.readBytes += len(body) + len(results)
-	return body, results, err
-}
-
-// readSegments fills segments from the block at height, without retaining the block.
-func (r *historyReader) readSegments(height uint64, segments map[ledger.ChainKey]*segment) error {
-	body, results, err := r.readBlock(height)
-	if err != nil {
-		return err
-	}
-	sections, err := ledger.SplitResults(results)
-	if err != nil {
-		return err
-	}
-	err = sections.VisitLinks(height, func(key ledger.ChainKey, start ledger.Link) {
-		if target := segments[key]; target != nil {
-			target.start = start
-		}
-	})
-	if err != nil {
-		return err
-	}
-	return sections.VisitOutcomes(body, func(transaction ledger.Transaction, contents *ledger.UnsignedTransaction, summary ledger.OutcomeSummary) {
-		if target := segments[ledger.GetSentKey(contents.Account)]; target != nil && contents.Kind.GetClass() == ledger.ClassAccount {
-			target.sent = append(target.sent, rebuildSentEntry(r.protocol.GetFormat(height), transaction, contents, summary))
-		}
-		collectReceived(r.protocol.GetFormat(height), height, contents, summary, segments)
-	})
-}
-
-// rebuildSentEntry returns the form that the owner gets, which discloses any transaction that a phone can send.
-// If summary is damaged, the page fails Verify.
-func rebuildSentEntry(format chain.Format, transaction ledger.Transaction, contents *ledger.UnsignedTransaction, summary ledger.OutcomeSummary) ledger.SentEntry {
-	if format == chain.Format1 {
-		return ledger.SentEntry{Sequence: contents.Sequence, ID: transaction.ComputeID(), Outcomes: bytes.Clone(summary.LimitSize()), IsFormat1: true}
-	}
-	entry, _ := ledger.NewSentEntry(transaction, summary)
-	if entry.Transaction = nil; len(transaction) <= maxDisclosedSize {
-		entry.Transaction = bytes.Clone(transaction)
-	}
-	return entry
-}
-
-func collectReceived(format chain.Format, height uint64, contents *ledger.UnsignedTransaction, summary ledger.OutcomeSummary, segments map[ledger.ChainKey]*segment) {
-	var outcomes []ledger.Outcome
-	addEntry := func(rowIndex int, account uint32, entry ledger.ReceivedEntry) {
-		target := segments[ledger.GetReceivedKey(account)]
-		if target == nil {
-			return
-		}
-		if outcomes == nil {
-			outcomes, _ = summary.Expand(len(contents.Outputs)) // After an error the page lacks entries and fails Verify.
-		}
-		if outcomes != nil && outcomes[rowIndex] == ledger.OutcomeConfirmed {
-			entry.Index = target.start.Count + target.countEntries()
-			target.received = append(target.received, entry)
-		}
-	}
-	for rowIndex, row := range contents.Outputs {
-		if account, entry, isDebit := ledger.BuildDebitEntry(height, contents, row); isDebit && format >= chain.Format3 {
-			addEntry(rowIndex, account, entry)
-		}
-		if contents.Kind.CreditsOutputs() {
-			addEntry(rowIndex, row.Recipient, ledger.BuildReceivedEntry(format, height, contents, rowIndex))
+	if len(remaining) > 0 {
+		segments, _ := r.readSegments(height, missingKeys) // After an error it has none.
+		for _, current := range remaining {
+			advanceWalk(current, segments[current.key])
 		}
 	}
 }
@@ -265,10 +166,9 @@ func (w *walk) consumeSegment(blockSegment segment) bool {
 	if w.position.Count <= blockSegment.start.Count || count > blockSegment.countEntries() {
 		return false // Query.End named the wrong height
 	}
-	blockSegment.sent, blockSegment.received = blockSegment.sent[:min(count, uint64(len(blockSegment.sent)))], blockSegment.received[:min(count, uint64(len(blockSegment.received)))]
-	w.position = blockSegment.start.Checkpoint
-	w.segments = append(w.segments, blockSegment)
-	for index := int(count) - 1; index >= 0; index-- {
+	index := int(count)
+	for index > 0 && (index%checkpointInterval != 0 || index == int(count) || w.size <= w.maxSize) {
+		index--
 		if len(blockSegment.sent) > 0 {
 			w.limitRange(&blockSegment.sent[index], blockSegment.start.Count+uint64(index))
 		}
@@ -278,6 +178,9 @@ func (w *walk) consumeSegment(blockSegment segment) bool {
 		}
 		w.size += entrySize
 	}
+	blockSegment = blockSegment.sliceEntries(index, int(count))
+	w.position = blockSegment.start.Checkpoint
+	w.segments = append(w.segments, blockSegment)
 	isComplete := w.size >= w.maxSize || len(w.segments) >= maxPageReads || w.firstIndex > 0 || w.position.Count <= w.knownCount
 	return w.position.Count > 0 && (!isComplete || !blockSegment.start.HasAccumulator && !w.hasKnownStart)
 }

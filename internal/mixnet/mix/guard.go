@@ -18,9 +18,9 @@ import (
 var guardRoundPercents = [...]time.Duration{10, 12, 12, 16, 30}
 
 const (
-	// A round's answers leave guardWorkPercent of the hand-off offset after its start, so that their time does not show
-	// whether it had a query.
-	guardWorkPercent = 3
+	// A round gives Config.Prepare guardLoadPercent of the hand-off offset for its latest queries, and Config.Answer then
+	// guardWorkPercent. Both pass whether or not it has a query, so the time of its answers does not show that.
+	guardLoadPercent, guardWorkPercent = 1, 3
 	// queryShareWeight is the weight of one round in the moving average of the share of items that are queries.
 	queryShareWeight = 1.0 / 16
 	// guardQuotaFactor times its quota allows an exit at its capacity for padding, and for faulty middles' layers.
@@ -49,7 +49,6 @@ type guardState struct {
 // guard answers the queries that other exits relay to this one.
 type guard struct {
 	*core
-	exit *exit
 	// isAnswering is set while a goroutine runs answerRound. The fields below it belong to that goroutine.
 	isAnswering atomic.Bool
 	dealer      *route.Source
@@ -89,9 +88,7 @@ func (g *guard) handleRequests(now time.Time, from chain.ValidatorID, requests m
 		}
 		item.request, item.key = make([]byte, message.MaxRequestSize), layer.ReplyKey
 		copy(item.request, layer.Content)
-		if g.exit.countHeldRequests() < maxHeldRequests {
-			g.exit.holdRequest(now, item.request) // The node fetches the old blocks that a repeat of it will need.
-		}
+		g.prepareRequest(PendingRequest{Data: item.request, ReadyAt: now, IsRelayed: true})
 		return ""
 	})
 	return ""
@@ -108,12 +105,13 @@ func (g *guard) advanceRounds(now time.Time) time.Time {
 	if now.Before(startAt) {
 		return startAt
 	}
-	departure := now.Add(offset * guardWorkPercent / 100)
+	departure := now.Add(offset * (guardLoadPercent + guardWorkPercent) / 100)
 	if !g.isAnswering.CompareAndSwap(false, true) {
 		return departure
 	}
-	// Pages can take long to read, and the last payments of the slot are still arriving.
-	go g.answerRound(g.state.Self, uint32(g.currentSlot), state.pending, departure)
+	// The last payments of the slot are still arriving, so the round has a goroutine of its own.
+	self, slotNumber, pending := g.state.Self, uint32(g.currentSlot), state.pending
+	time.AfterFunc(gridtimer.ClampDelay(offset*guardLoadPercent/100), func() { g.answerRound(self, slotNumber, pending, departure) })
 	state.pending, state.roundCount, state.lastRoundAt = make(map[chain.ValidatorID][]*guardItem), state.roundCount+1, now
 	return time.Time{}
 }

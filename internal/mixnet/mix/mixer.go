@@ -44,6 +44,16 @@ type Phone interface {
 // AnswerFunc returns, for each zero-padded request, nil or message.AnswerSize bytes.
 type AnswerFunc func(requests [][]byte) [][]byte
 
+// PendingRequest is a request that an exit or a guard is going to answer.
+type PendingRequest struct {
+	// Data is zero-padded, and must not be modified.
+	Data []byte
+	// ReadyAt is the end of the exit's delay. No message that the request causes may leave earlier.
+	ReadyAt time.Time
+	// IsRelayed is set at a guard.
+	IsRelayed bool
+}
+
 // Config holds the dependencies of a Mixer. Only Answer and ReadTransition may block.
 type Config struct {
 	Genesis *chain.Genesis
@@ -75,9 +85,12 @@ type Config struct {
 	IsRelayingToExits func() bool
 	// IsRelayingToQuorum, if not nil, reports whether the commit waits for shards from this validator.
 	IsRelayingToQuorum func() bool
-	// Answer uses the latest committed state. Two goroutines may call it at once.
+	// Answer uses the latest committed state, and only what is in memory, since all replies of a slot wait for it. Two
+	// goroutines may call it at once.
 	Answer AnswerFunc
-	// IsFetching, if not nil, reports whether old blocks for some answer are on their way from other validators.
+	// Prepare, if not nil, gets each request at its arrival, and may start to load what Answer will need.
+	Prepare func(PendingRequest)
+	// IsFetching, if not nil, reports whether old blocks for a request that is not relayed are on their way from other validators.
 	IsFetching func() bool
 	// ReadTransition returns the encoded chain.Transition that leaves a roster epoch.
 	ReadTransition func(epoch uint32) ([]byte, error)
@@ -128,7 +141,7 @@ func New(config Config) *Mixer {
 	m.entry = &entry{core: shared, batcher: m.batcher, phones: make(map[Phone]*phoneState)}
 	m.middle = &middle{core: shared, batcher: m.batcher}
 	m.exit = &exit{core: shared, prober: m.prober}
-	m.guard = &guard{core: shared, exit: m.exit, dealer: route.NewSource()}
+	m.guard = &guard{core: shared, dealer: route.NewSource()}
 	return m
 }
 
