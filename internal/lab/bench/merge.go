@@ -124,7 +124,7 @@ func (m *merger) mergePayments() error {
 		for _, contradiction := range worker.Contradictions {
 			m.report.Addf(check.KindWrongOutcome, "%s", contradiction)
 		}
-		arrivals = append(arrivals, worker.Arrivals...)
+		arrivals, m.input.Readings = append(arrivals, worker.Arrivals...), append(m.input.Readings, worker.Readings...)
 		for link, leads := range worker.LeadsMs {
 			m.input.PhoneLeadsMs[link] = append(m.input.PhoneLeadsMs[link], leads...)
 		}
@@ -136,7 +136,7 @@ func (m *merger) mergePayments() error {
 	}
 	for _, arrival := range matchArrivals(m.record.Payments, arrivals) {
 		if !m.isSenderLost(arrival.Sender) {
-			m.report.Addf(check.KindWrongOutcome, "a seller has verified %+v, which was never offered or was rejected", arrival)
+			m.report.Addf(check.KindWrongOutcome, "a recipient has verified %+v, which was never offered or was rejected", arrival)
 		}
 	}
 	return nil

@@ -49,6 +49,13 @@ func (p *phone) getHealth() (health client.Health) {
 	return health
 }
 
+// getClient is safe from any goroutine.
+func (p *phone) getClient() *client.Client {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.client
+}
+
 func (p *phone) replaceClient(next *client.Client) (previous *client.Client) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -117,8 +117,9 @@ type Result struct {
 	Packets []record.Packet
 	// LeadsMs holds, by link profile, how long before the slot boundary each connected phone sent at the end.
 	LeadsMs map[string][]float64
-	// Arrivals holds what the worker's sellers have seen.
+	// Arrivals holds what the worker's sellers and readers have seen.
 	Arrivals []Arrival
+	Readings []record.Reading
 	// Contradictions describes the final outcomes that a client later changed.
 	Contradictions []string
 }

@@ -51,21 +51,25 @@ func (w *worker) watchSales(ctx context.Context, loadStart time.Time) (arrivals 
 }
 
 func (s *seller) appendArrivals(arrivals []Arrival, loadStart time.Time) []Arrival {
-	s.mutex.Lock()
-	running := s.client
-	s.mutex.Unlock()
+	running := s.getClient()
 	if running == nil {
 		return arrivals
 	}
+	arrivals = s.appendIncoming(arrivals, running, loadStart)
+	if time.Since(s.requestedAt) >= sellerRequestInterval && !running.GetBalance().QueryPending {
+		s.requestedAt = time.Now()
+		_ = running.RequestIncoming() // It fails only if the phone has just been closed.
+	}
+	return arrivals
+}
+
+// appendIncoming appends the transfers that running has verified since the last call.
+func (s *seller) appendIncoming(arrivals []Arrival, running *client.Client, loadStart time.Time) []Arrival {
 	for _, incoming := range slices.Backward(running.ListIncoming()) {
 		if incoming.Kind == client.IncomingTransfer && !s.isSeen[incoming.Index] {
 			s.isSeen[incoming.Index] = true
 			arrivals = append(arrivals, Arrival{incoming.Sender.GetIndex(), s.config.Credentials.Account, incoming.Amount, time.Since(loadStart).Milliseconds()})
 		}
-	}
-	if time.Since(s.requestedAt) >= sellerRequestInterval && !running.GetBalance().QueryPending {
-		s.requestedAt = time.Now()
-		_ = running.RequestIncoming() // It fails only if the phone has just been closed.
 	}
 	return arrivals
 }

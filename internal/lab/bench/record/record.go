@@ -48,7 +48,7 @@ type Payment struct {
 	Carrier *uint32 `json:"carrier,omitempty"`
 	// HandedMs is when a code that the benchmark held back reached a client, and otherwise nil.
 	HandedMs *int64 `json:"handed_ms,omitempty"`
-	// SeenMs is when the recipient's phone had verified the payment, if that is a seller's, and otherwise nil.
+	// SeenMs is when the recipient's phone had verified the payment, if that is a seller's or a reader's, and otherwise nil.
 	SeenMs *int64 `json:"seen_ms,omitempty"`
 	// LostSlots holds the cause of each slot that passed without the outcome.
 	LostSlots []string `json:"lost_slots,omitempty"`
@@ -162,4 +162,12 @@ type Activity struct {
 // sent bytes take at the uplink's rate.
 type ActivitySample struct {
 	TimeMs, CPUMs, IdleMs, SendingMs, SyncMs float64
+}
+
+// Reading is one request of a phone for its incoming payments. The times are from the start of the load.
+type Reading struct {
+	Account     uint32
+	RequestedMs int64
+	// These are when the phone had verified a newer balance, its first incoming payment, and all that it keeps, or nil.
+	BalanceMs, PaymentMs, CompleteMs *int64
 }

@@ -33,6 +33,7 @@ type Scenario struct {
 
 	Validators Validators  `toml:"validators"`
 	Phones     Phones      `toml:"phones"`
+	Readers    Readers     `toml:"readers,omitempty"`
 	Phases     []Phase     `toml:"phases,omitempty"`
 	Lists      []ListGroup `toml:"lists,omitempty"`
 	Faults     []Fault     `toml:"faults,omitempty"`
@@ -78,6 +79,14 @@ func (p Phones) CountAccounts() int { return p.Count + p.IdleAccountCount }
 
 // HasChurn reports whether phones go offline during the run.
 func (p Phones) HasChurn() bool { return p.MeanOnline > 0 && p.MeanOffline > 0 }
+
+// Readers describes the phones, the last Count, that read their incoming payments once, at uniform times of a period.
+type Readers struct {
+	Count int `toml:"count"`
+	// At is measured from the start of the load.
+	At       Seconds `toml:"at_s"`
+	Duration Seconds `toml:"duration_s"`
+}
 
 // Phase is a period of open-loop Poisson arrivals.
 type Phase struct {

@@ -50,6 +50,7 @@ func (s *Scenario) Validate() error {
 	}
 	v.require(paymentCount <= maxPayments, "phases offer %g payments, expected at most %g", paymentCount, maxPayments)
 	v.checkLists(s)
+	v.checkReaders(s)
 	for i, fault := range s.Faults {
 		v.checkFault(fmt.Sprintf("faults[%d].", i), fault, s)
 	}
@@ -114,6 +115,20 @@ func (v *validation) checkLists(s *Scenario) {
 	v.require(listCount == 0 || len(s.Phases) > 0, "[[lists]] requires [[phases]]")
 	v.require(listCount <= max(s.Phones.Count, 0), "[[lists]] has %d lists, expected at most one for each phone", listCount)
 	v.require(payoutRowCount < max(s.Phones.CountAccounts(), 1), "[[lists]] has %d rows of a payout, expected fewer than the accounts", payoutRowCount)
+}
+
+// checkReaders keeps the requests within the phases, since a run ends with its last payment.
+func (v *validation) checkReaders(s *Scenario) {
+	if s.Readers == (Readers{}) {
+		return
+	}
+	var loadDuration Seconds
+	for _, phase := range s.Phases {
+		loadDuration += phase.Duration
+	}
+	v.requireRange("readers.count", float64(s.Readers.Count), 1, float64(s.Phones.Count-s.Phones.SellerCount))
+	v.requireRange("readers.at_s", float64(s.Readers.At), 0, float64(loadDuration))
+	v.requireRange("readers.duration_s", float64(s.Readers.Duration), 0, float64(max(loadDuration-s.Readers.At, 0)))
 }
 
 func (v *validation) checkPhase(prefix string, phase Phase) {

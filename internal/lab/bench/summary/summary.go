@@ -21,6 +21,7 @@ type Input struct {
 	SlotMs int64
 	// Payments are in order of arrival.
 	Payments []record.Payment
+	Readings []record.Reading
 	// Samples are in time order for each validator.
 	Samples []record.Sample
 	Blocks  []Block
@@ -72,6 +73,7 @@ type Summary struct {
 	Carried     Group         `json:"carried"`
 	Sellers     SellerWait    `json:"seller_wait,omitzero"`
 	IdleSellers SellerWait    `json:"idle_seller_wait,omitzero"`
+	Readers     ReaderWaits   `json:"reader_wait,omitzero"`
 	Faults      []FaultWindow `json:"faults"`
 	Halts       []Halt        `json:"halts"`
 	// OutsideHalts omits the payments around the faults that leave no quorum.
@@ -111,6 +113,7 @@ func Build(input Input) *Summary {
 		Carried:         summarizeGroup(payments, func(p *record.Payment) bool { return p.Carrier != nil }),
 		Sellers:         input.measureSellerWait(false),
 		IdleSellers:     input.measureSellerWait(true),
+		Readers:         input.measureReaderWaits(),
 		Faults:          input.summarizeFaults(),
 		Halts:           input.summarizeHalts(),
 		Usage:           resources.measureRun(),
@@ -166,6 +169,12 @@ func (s *Summary) String() string {
 	if s.Sellers.Count > 0 {
 		printWait("seller after payer", s.Sellers)
 		printWait("  while the seller pays nothing", s.IdleSellers)
+	}
+	if readers := s.Readers; readers.Count > 0 {
+		const format = "%-34s %8d readers                      %v\n"
+		fmt.Fprintf(&text, format, "reader has its balance", readers.Count, readers.Balance)
+		fmt.Fprintf(&text, format, "  its first payment", readers.PaidCount, readers.Payment)
+		fmt.Fprintf(&text, format, "  all pages", readers.Count, readers.Complete)
 	}
 	for _, fault := range s.Faults {
 		printGroup(fault.formatName(), fault.Group, "; ", fault.Backlog)

@@ -112,6 +112,11 @@ func DrawQueryTimes(s *scenario.Scenario, phone int, limit time.Duration) (times
 	}
 }
 
+// DrawReadingTime returns when a phone of the scenario's readers asks for its incoming payments.
+func DrawReadingTime(s *scenario.Scenario, phone int) time.Duration {
+	return (s.Readers.At + s.Readers.Duration*scenario.Seconds(newStream(s.Seed, "reading", phone).Float64())).Duration()
+}
+
 // NoProposer is the proposer argument of DrawFaultTargets when the next proposer is unknown.
 const NoProposer = -1
 
