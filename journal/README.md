@@ -124,6 +124,7 @@ A new entry needs a line here, which `go test ./test/docs` verifies.
 - [ledger-execution](ledger-execution.md): Making a block's execution fast, and running it as the block arrives.
 - [state-at-scale](state-at-scale.md): The memory and the execution of two million accounts.
 - [heap-reserve-at-a-restart](heap-reserve-at-a-restart.md): The memory for a block is reserved before the replay, which would otherwise count twice.
+- [page-index](page-index.md): Answers use only memory, and pages are loaded beside them from an index of each block.
 - [ledger-confirmation](ledger-confirmation.md): Format 1 confirmed all outstanding transactions in one reply, by hash chains.
 - [salted-account-tree](salted-account-tree.md): A salted account tree gives a confirmation that a carrier can verify.
 - [outcome-tree](outcome-tree.md): A tree of each block's outcomes gives a confirmation in 304 B.

@@ -205,6 +205,7 @@ Each file records one fault: how it showed, its cause, and the fix with its test
 
 ## Balances
 
+- [After a peak, no balance check was answered](queries-stall-after-peak.md)
 - [A carried balance check returned the balance of an earlier one](carried-check-old-balance.md)
 - [A balance check omitted the newest incoming payment](older-incoming-reading.md)
 - [A balance check ended with the old balance](stale-balance.md)

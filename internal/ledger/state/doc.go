@@ -8,5 +8,5 @@
 //	State.Commit       apply the execution once the block is certified
 //	State.AnswerBatch  seal one proof per request
 //
-// The package does no I/O except through [BlockSource].
+// The package does no I/O except through [BlockSource] and [PageSource].
 package state

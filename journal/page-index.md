@@ -1,0 +1,54 @@
+# Answers from memory, and an index for pages
+
+## Problem
+
+A page of an account's history follows the account's hash chain through up to 16 blocks, and a guard decoded each of those whole, inside the round whose answers the exits awaited.
+[After a peak](bugs/queries-stall-after-peak.md) no round ended in time. The target was this: after an hour of peak blocks, 750 phones of one guard open their wallets within five minutes,
+a balance takes two slots, and 99% see their payment within six.
+
+## The limit
+
+A page has at most 304 B, from up to 16 places of the history. Each link names the next block, so the reads are sequential.
+
+| for one page | least | before | now |
+|---|---|---|---|
+| The query's signature, and sealing the answer | 15 µs | 15 µs | Twice: once to load and once to answer |
+| One block's entries, in the page cache | One read of 4 kB | 8 ms | 8 µs |
+| The same from an SSD | One read, about 0.1 ms | That of 2.3 MB, and 8 ms | One read |
+
+The figures are the fastest of 20 runs of `BenchmarkPeakBlock/60000` on one core of a busy machine, with blocks of 30,000 payments. The SSD's row is derived.
+Its 750 pages take 1,720 index reads, 23 ms to load and 12 ms to answer. Indexing a block takes 14 ms, once.
+
+## Options
+
+Only the last two were built. The others' figures are derived.
+
+| option | result |
+|---|---|
+| End a round's reads at a deadline | Balances return, but a round decodes three peak blocks, and the readers of a slot need hundreds. |
+| Decode in the background into the entry cache | No work is lost. But every slot's readers have other accounts, so an hour's 360 blocks cost 3 s of each slot, and five times that with a million phones. |
+| Scan only the recipients' column | About six times faster, and still proportional to the block. |
+| Keep pointers into the block log | A section's columns are bit-coded, and refer to earlier recipients, so a row cannot be decoded alone. A record has one checksum. |
+| Keep the last entries of each account in memory | 16 entries for two million accounts are 700 MB. It does not help older pages. |
+| **A file for each block, sorted by account** | One read for each block. It costs disk space. |
+| **Answers use only memory** | No answer depends on the disk or on another's page. A page that is not ready waits for its repeat. |
+
+## Design
+
+- **A request is loaded from its arrival,** in three stages with a goroutine each: index reads, decoding, and fetches from other validators. A cheap page thus does not queue behind a costly one.
+  All stages fill the entry cache of 32 MB, and a batch that reaches its bound continues from there. A request expires after a slot, when its repeat arrives.
+- **An exit indexes the incoming payments of each block** above 16 kB after its commit. Sent chains are twice as large and rarely read, so their index is built by the first page that needs it, as is any index that is missing.
+- **The index is a cache.** The offsets and checksums of its 4 kB buckets are in memory, so it has no format, needs no fsync and cannot outlive a fork. The price is that a restarted exit decodes each block once more.
+  It takes at most 4 GiB and 20 MB of memory, leaves 2 GiB of the disk free, and forgets a block after a day.
+- **Decoding waits while the replica is in a step.** A small validator has two Go threads, and the mixer needs one.
+- **A busy account's entries get an accumulator every 64,** when they are loaded. An answer otherwise hashed all of a seller's entries of a block.
+
+## What it reveals
+
+A guard's answers leave a fixed time after the round starts, as before. That time grew by 9 ms, which a late query's page gets for its reads. Reads no longer shift a departure, which they did whenever they took over 27 ms.
+Sizes are unchanged. Whether a page comes with the first answer or with the repeat can show its reader that the exit had not indexed some block. Only the account's owner, or the carrier of its code, sees that.
+
+## What still waits
+
+An exit holds a slot's replies by up to 0.45 s while it [fetches coded blocks](../docs/protocol/storage.md#reads) for a request that it answers itself. Such a request takes a fresh exit each time, so a cache does not help its repeat.
+The hold ends before the middles' wait does. A guard's queries no longer cause it.
