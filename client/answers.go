@@ -277,7 +277,9 @@ func (a *answerProcessor) applyStatement(packet uint64, header certifiedHeader, 
 		a.reader.advanceQueries(packet, statement, a.genesis.GetSlotStart(slot))
 	}
 	if !a.book.Synchronized {
-		a.book.Synchronize(packet, statement)
+		// A key replacement after the last entry has left its mark if that entry is of format 6.
+		isKeyUsed := !statement.Sequences.IsKeyUnused() && header.hasFormat(a.genesis, statement.Sent.Height, chain.Format6)
+		a.book.Synchronize(packet, statement, isKeyUsed)
 		a.latestList.NeedsLatestList = statement.Sent.Count > 0 || a.book.IsTakingOver()
 	}
 }

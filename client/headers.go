@@ -27,14 +27,19 @@ func (h *certifiedHeader) encode() []byte {
 
 // isCurrentFormat reports whether the block is of format 5 or later, which admits no transaction of an earlier release.
 func (h *certifiedHeader) isCurrentFormat(genesis *chain.Genesis) bool {
+	return h.hasFormat(genesis, h.proof.Header.Height, chain.Format5)
+}
+
+// hasFormat reports whether the block at height, which is at most that of the header, is of format or a later one.
+func (h *certifiedHeader) hasFormat(genesis *chain.Genesis, height uint64, format chain.Format) bool {
 	header := &h.proof.Header
 	startsFormat := func(transition chain.Transition) bool {
 		change := &transition.Change
-		return change.RestartHeight > 0 && change.Format >= chain.Format5 && transition.Proof.Header.Height < header.Height
+		return change.RestartHeight > 0 && change.Format >= format && transition.Proof.Header.Height < height
 	}
 	// The header certifies only the changes that lead to its roster.
 	certified := h.transitions[:min(uint64(len(h.transitions)), uint64(header.RosterEpoch))]
-	return genesis.Format >= chain.Format5 || slices.ContainsFunc(certified, startsFormat)
+	return genesis.Format >= format || slices.ContainsFunc(certified, startsFormat)
 }
 
 // readCertifiedHeader reads the result of encode, and does not verify it.

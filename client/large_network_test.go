@@ -276,7 +276,10 @@ func TestFirstPartOfALargeNetworkOutlastsItsSession(t *testing.T) {
 }
 
 func TestCopyWithAnOpenCodeOfALargeNetworkStopsAfterItsConfirmation(t *testing.T) {
-	runWithOlderCopy(t, largeAccountCount, func(phone *testPhone) { phone.payAndConfirm("first", newOutput(2, 100)) }, func(stale *testPhone) {
+	runWithOlderCopy(t, largeAccountCount, func(phone *testPhone) {
+		phone.signUncarriedCodes(3) // The original keeps the higher sequence number.
+		phone.payAndConfirm("first", newOutput(2, 100))
+	}, func(stale *testPhone) {
 		stale.signCode("gap", newOutput(1, 8), "")
 		stale.signCode("open", newOutput(1, 7), "")
 		stale.signCode("still open", newOutput(1, 6), "")

@@ -364,6 +364,9 @@ func (o *outageTracker) noteDirectSend(order *orderbook.Order) {
 // isDelayable reports whether an outage that ends now delays order. For one that is sent directly, the outage counts from
 // that call: the user has not chosen to send it at a later reconnection.
 func (o *outageTracker) isDelayable(order *orderbook.Order) bool {
+	if order.IsTakeover() && o.book.IsTakeoverRequested { // A lost phone can pay until it has left.
+		return false
+	}
 	return o.mayBeUnsent(order) && !o.wasCreatedOnline(order) && !slices.ContainsFunc(o.directSends, func(send directSend) bool {
 		return send.orderNumber == order.Number && o.wallClock.isRecentSend(send.callTime)
 	})

@@ -94,7 +94,7 @@ func (s *sentScanner) applySentPage(packet uint64, proven provenPage, isNew bool
 			s.balance.adoptSealedBalance(&proven.header.proof.Header, proven.proof)
 		}
 	}
-	if s.book.IsReplaced && !wasReplaced {
+	if s.book.IsReplaced != wasReplaced {
 		for _, order := range s.book.Orders {
 			if order.HasPendingRow() { // The commit reports the others.
 				s.reporter.notifyPayment(order)

@@ -6,7 +6,8 @@ import (
 
 // TakeOver makes a restored wallet send its takeover in the next packets, which stops the account's earlier phones.
 // Otherwise its first payment does that, or a cancel after a random online time of up to an hour, since a transaction
-// at a phone's first connection identifies it. The call does nothing unless Health.IsTakingOver is set.
+// at a phone's first connection identifies it. The request is stored, and no outage delays it. The call does nothing
+// unless Health.IsTakingOver is set, and only a later balance proves that no other wallet has the account.
 func (c *Client) TakeOver() error {
 	w := c.wallet
 	w.mutex.Lock()
@@ -14,7 +15,11 @@ func (c *Client) TakeOver() error {
 	if err := w.checkActive(); err != nil {
 		return err
 	}
-	w.orders.hurryTakeover()
+	if w.book.IsTakingOver() {
+		w.book.IsTakeoverRequested = true
+		w.batch.stageAccount()
+		w.orders.hurryTakeover()
+	}
 	return w.commit()
 }
 
@@ -60,6 +65,9 @@ func (e *orderEntry) scheduleTakeover() {
 		spreadCount := max(uint64(maxSpread/e.genesis.Parameters.BlockInterval), 1)
 		e.book.AddTakeover(e.history.nextNumber, e.book.OnlineCount+1+rand.Uint64N(spreadCount))
 		e.history.nextNumber++
+	}
+	if e.book.IsTakeoverRequested {
+		e.hurryTakeover()
 	}
 }
 

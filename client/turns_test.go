@@ -84,13 +84,16 @@ func TestExpiredCodeIsProvenVoid(t *testing.T) {
 		t.Run(fmt.Sprint("sequence ", sequence), func(t *testing.T) {
 			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 				n.executeCancels(0, 0, sequence)
-				buyer := n.newPhone(0, lossless) // It takes the account's history without a takeover.
-				buyer.config.Credentials.Restored, buyer.config.Credentials.IsSeedGenerated = true, true
-				n.Require(buyer.start().ConfirmNewKeys())
+				buyer := n.replaceKey() // It takes the account's history without a takeover.
+				n.Require(buyer.ConfirmNewKeys())
+				sequence += min(sequence, 1) // The replacement skips a number of an account that has sent anything.
 				n.Require(buyer.RequestBalance())
 				time.Sleep(20 * slotLength)
 				code := buyer.signLaterCode(0)
-				n.executeCancels(0, sequence+ledger.WindowSize, 1)
+				cancel := ledger.UnsignedTransaction{Kind: ledger.KindCancel, Sequence: sequence + ledger.WindowSize}
+				signed, _, err := cancel.SignHedged(buyer.config.Network.genesis.ID(), buyer.wallet.key, nil, nil)
+				n.Require(err)
+				n.execute(signed)
 				carried := n.connectPhone(1, lossless).carry(code, StatusCancelled, 25*slotLength)
 				if carried.Reason != ReasonCodeVoid || carried.Sequence != sequence {
 					n.t.Errorf("the code is %+v, expected a void one with sequence number %d", carried, sequence)

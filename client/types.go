@@ -268,7 +268,7 @@ type Health struct {
 	ResumesAt time.Time `json:"resumes_at,omitzero"`
 	// IsForked is set for good after ErrFork. Outcomes and the balance may then be those of an abandoned chain.
 	IsForked bool `json:"forked,omitempty"`
-	// IsReplaced is set for good after ErrReplaced.
+	// IsReplaced is set while calls return ErrReplaced. After a takeover that is for good.
 	IsReplaced bool `json:"replaced,omitempty"`
 	// IsTakingOver is set in a restored wallet until one of its transactions has executed. See Client.TakeOver.
 	IsTakingOver bool `json:"taking_over,omitempty"`

@@ -41,7 +41,12 @@ type Account struct {
 
 	// TakeoverSequence is the first sequence number of a restored wallet, until one of its transactions has executed.
 	TakeoverSequence uint64 `json:"takeover_sequence,omitempty"`
-	// IsReplaced is set for good once another wallet has signed an entry that the Book does not tolerate.
+	// IsTakeoverRequested is set once the user has asked for the takeover, which no later session may delay.
+	IsTakeoverRequested bool `json:"takeover_requested,omitempty"`
+	// OwnSequenceEnd is 1 + the highest sequence number that has executed as the Book's own.
+	OwnSequenceEnd uint64 `json:"own_sequence_end,omitempty"`
+	// IsReplaced is set once another wallet has signed an entry that the Book does not tolerate, unless the account's
+	// highest sequence number is the Book's own.
 	IsReplaced bool `json:"replaced,omitempty"`
 	// IsUpgrading is set in the account of an earlier release, until Base has reached a proof of format 5.
 	IsUpgrading bool `json:"upgrading,omitempty"`
@@ -110,14 +115,15 @@ func (b *Book) IsTakingOver() bool {
 // IsStopped reports whether packet must not hold any transaction, because the wallet is replaced.
 func (b *Book) IsStopped(packet uint64) bool { return b.state.Get(packet).isReplaced }
 
-// Synchronize starts a restored wallet at the end of its account's history.
-func (b *Book) Synchronize(packet uint64, statement *ledger.Statement) {
+// Synchronize starts a restored wallet at the end of its account's history. isKeyUsed says that Config.Key is proven to
+// have signed an entry. If that key was generated for this wallet, a copy or a restored wallet has the account.
+func (b *Book) Synchronize(packet uint64, statement *ledger.Statement, isKeyUsed bool) {
 	count := statement.Sent.Count
 	b.Number, b.Synchronized = statement.Number, true
 	b.Base, b.BaseSequenceEnd, b.NextSequence = statement.Sent, statement.Sequences.End, statement.Sequences.End
 	b.UnknownEnd, b.UnknownHeight = count, statement.Sent.Height
 	if b.config.IsKeyGenerated { // No transaction of the replaced key can execute, so nothing needs to be closed.
-		b.ForgottenEnd = count
+		b.ForgottenEnd, b.IsReplaced = count, isKeyUsed
 	} else {
 		var random [8]byte
 		_, _ = rand.Read(random[:]) // Documented never to return an error.

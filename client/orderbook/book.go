@@ -9,7 +9,7 @@
 //
 //	W1  An order has an ID that every copy derives alike. Only the ledger rejects or cancels a row.     order.go
 //	W2  Rows are signed only with numbers less than ledger.WindowSize above the accounted prefix.       signing.go
-//	W3  An active wallet that sees an entry which it did not sign stops for good.                       settlement.go
+//	W3  A foreign entry stops a wallet, unless it signed the highest used number.                       settlement.go
 //	W4  A restored wallet signs far above the account's numbers, which closes those of the old one.     account.go
 //	W5  If another wallet may have paid an order, the ledger must remember that wallet's entries.       account.go
 //	W6  A wallet with unknown entries reads the account's latest list before it pays another.           list_reader.go
@@ -72,6 +72,9 @@ func New(config Config) *Book { return &Book{config: config} }
 // Load adopts the stored open orders and transactions, and resumes sending those.
 func (b *Book) Load(account Account, orders []*Order, transactions []*Transaction) error {
 	b.Account, b.Orders, b.Transactions = account, orders, transactions
+	if !b.IsReplaced && !b.IsTakingOver() { // Version 0.5.0 and earlier stored no OwnSequenceEnd.
+		b.OwnSequenceEnd = max(b.OwnSequenceEnd, b.BaseSequenceEnd)
+	}
 	for index, transaction := range transactions {
 		err := b.checkTransaction(transaction)
 		if index > 0 && transaction.Sequence <= transactions[index-1].Sequence {

@@ -63,7 +63,7 @@ func (b *Book) ApplyProof(proof Proof) Result {
 		b.settleEntry(&proof, offset, &result)
 	}
 	b.foldSettled()
-	hasOtherNumber := proof.Window != nil && proof.Window.End > b.NextSequence
+	hasOtherNumber := proof.Window != nil && proof.Window.GetUsedEnd() > b.NextSequence
 	if hasOtherNumber || b.TakeoverSequence == 0 && b.countUnexplained() > len(b.Transactions) {
 		b.IsReplaced = true
 	}
@@ -76,10 +76,17 @@ func (b *Book) ApplyProof(proof Proof) Result {
 	b.finishTakeover()
 	b.reviewForgotten(proof.Packet)
 	if b.IsReplaced {
-		b.abandonQueued()
+		b.abandonQueued() // Also if the wallet continues, since the other one may have paid those debts.
+		b.IsReplaced = !b.hasHighestSequence()
 	}
 	b.state.Set(b.getSigningState(), proof.Packet)
 	return result
+}
+
+// hasHighestSequence reports whether every proven entry is accounted for, and the Book has signed the highest number among
+// them. Of any number of wallets, that holds for the one that the others cannot tell from their successor.
+func (b *Book) hasHighestSequence() bool {
+	return b.Base.Count >= b.ProvenCount && b.OwnSequenceEnd > 0 && b.OwnSequenceEnd >= b.BaseSequenceEnd
 }
 
 // abandonQueued dismisses the queued rows of a replaced wallet, which never signs them. The ledger has no refusal of
@@ -159,6 +166,7 @@ func (b *Book) settleEntry(proof *Proof, offset int, result *Result) {
 	version, outcomes, verdict := transaction.matchEntry(entry)
 	if verdict == ledger.VerdictSame && !isAccounted {
 		b.Settled = slices.Insert(b.Settled, position, SettledEntry{index, entry.Sequence, entry.Digest})
+		b.OwnSequenceEnd = max(b.OwnSequenceEnd, entry.Sequence+1)
 	}
 	contents, _ := version.Decode()
 	switch {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,8 +20,11 @@ func (c *walletTakeOverCommand) Run(ctx context.Context) error {
 	if c.Carry {
 		return c.printSignedCode(ctx, wallet.ActionSignTakeoverCode)
 	}
+	// Only a new proof shows that no other wallet has taken the account over since.
+	var first *wallet.Reply
 	reply, err := wallet.WaitForReply(ctx, c.Directory, wallet.Command{Action: wallet.ActionTakeOver}, c.Wait, func(reply *wallet.Reply) bool {
-		return !reply.Health.IsTakingOver || reply.IsOffline
+		first = cmp.Or(first, reply)
+		return !reply.Health.IsTakingOver && reply.HasAnswered(first) || reply.IsOffline
 	})
 	switch {
 	case err != nil:
@@ -29,6 +33,8 @@ func (c *walletTakeOverCommand) Run(ctx context.Context) error {
 		return errors.New(reply.DescribeStop())
 	case reply.Health.IsTakingOver:
 		return errors.New("no proof yet that the earlier phone is stopped; keep this wallet connected, or pass --carry")
+	case reply.IsOffline || !reply.HasAnswered(first):
+		return errors.New("no new proof that this is the active wallet; keep it connected, or check with mixledger wallet balance --carry")
 	case c.JSON:
 		return printJSON(reply.Health)
 	}

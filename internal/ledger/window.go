@@ -16,7 +16,7 @@ const (
 // SequenceWindow records an account's used sequence numbers, like the anti-replay window of RFC 4303.
 // A number that is closed, by its use or by leaving the window, never opens again.
 type SequenceWindow struct {
-	// End is 1 + the highest used number.
+	// End is 1 + the highest used number, or 1 more after MarkKeyReplaced.
 	End uint64
 	// Bit i of Skipped is set if End-1-i is unused.
 	Skipped uint64
@@ -38,6 +38,20 @@ func (w *SequenceWindow) MarkUsed(sequence uint64) {
 	}
 	w.Skipped &^= 1 << (w.End - 1 - sequence)
 }
+
+// MarkKeyReplaced skips one number, so that IsKeyUnused holds until a later number is used.
+func (w *SequenceWindow) MarkKeyReplaced() {
+	if !w.IsKeyUnused() {
+		w.End, w.Skipped = w.End+1, w.Skipped<<1|1
+	}
+}
+
+// IsKeyUnused reports that no transaction of the account's current key has executed. A key that replaced another before
+// format 6 can be unused although it reports false.
+func (w SequenceWindow) IsKeyUnused() bool { return w.End == 0 || w.Skipped&1 == 1 }
+
+// GetUsedEnd returns 1 + the highest used number, or 0.
+func (w SequenceWindow) GetUsedEnd() uint64 { return w.End - w.Skipped&1 }
 
 // appendTo encodes End relative to usedCount, which it usually equals.
 func (w SequenceWindow) appendTo(buffer []byte, usedCount uint64) []byte {

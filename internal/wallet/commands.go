@@ -125,9 +125,11 @@ func (s *Session) executeCommand(command Command) (reply Reply, err error) {
 	case ActionConfirmNewKeys:
 		err = s.Client.ConfirmNewKeys()
 	case ActionTakeOver:
-		err = s.Client.TakeOver()
+		if err = s.Client.TakeOver(); err == nil && !s.IsOffline {
+			err = s.Client.RequestIncoming()
+		}
 	case ActionSignTakeoverCode:
-		reply.Code, err = s.Client.SignTakeoverCode()
+		reply.Code, err = s.SignTakeoverCode()
 	case ActionExportReceipts:
 		reply.Receipts, err = s.Client.ExportReceipts(command.Key)
 	case ActionCreateSale:

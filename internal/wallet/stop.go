@@ -31,6 +31,15 @@ func (s Snapshot) DescribeStop() string {
 	return ""
 }
 
+// SignTakeoverCode is that of the client, but returns an error in place of no code.
+func (s *Session) SignTakeoverCode() (string, error) {
+	code, err := s.Client.SignTakeoverCode()
+	if err == nil && code == "" {
+		err = NewError(KindInvalidArgument, "error.no_takeover")
+	}
+	return code, err
+}
+
 // checkFork returns client.ErrFork if the wallet has met a fork and must refuse action.
 func (s *Session) checkFork(action Action) error {
 	if !slices.Contains(actionsAfterFork, action) && s.Client.GetHealth().IsForked {

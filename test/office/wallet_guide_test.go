@@ -49,7 +49,8 @@ func TestEndToEndWalletGuide(t *testing.T) {
 	requireText(t, m.runCommand("wallet pay-list list.csv --id week-2 --wallet restored"), "1 of 3 rows paid now (8.00 XTS)")
 	requireText(t, m.runCommand("wallet take-over --wallet restored"), "active wallet")
 	m.runCommand("wallet confirm-new-ids --yes --wallet restored")
-	m.runCommand("wallet balance")
+	requireText(t, m.runRefusedCommand("wallet take-over --carry --wallet restored"), "no takeover")
+	requireText(t, m.runRefusedCommand("wallet take-over"), "Another phone")
 	requireText(t, m.runRefusedCommand("wallet pay 100105 1"), "Another phone")
 	requireText(t, m.runCommand("wallet status"), "Another phone", "952.00 XTS")
 }

@@ -178,6 +178,9 @@ func (e officeExecutor) replaceKey(number uint32, currentKey, newKey [32]byte) l
 	if outcome == ledger.OutcomeConfirmed {
 		e.assignKey(number, newKey)
 		e.editor.RetireKey(currentKey)
+		if e.summary.Format >= chain.Format6 {
+			e.editAccount(number).Sequences.MarkKeyReplaced()
+		}
 	}
 	return outcome
 }

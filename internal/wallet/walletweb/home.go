@@ -144,13 +144,17 @@ func (s *Server) signBalanceCode(writer http.ResponseWriter, _ *http.Request) {
 	s.redirectToDraft(writer, "balance-code", draft{Code: code}, err)
 }
 
-// takeOver makes a restored wallet the active one now, with its own signal or by a code.
+// takeOver stores the request for the wallet's own signal. Without one, it also offers a code.
 func (s *Server) takeOver(writer http.ResponseWriter, _ *http.Request) {
-	if s.session.Client.GetHealth().Ready {
-		s.redirectOrFail(writer, s.session.Client.TakeOver(), "")
+	var err error
+	if !s.session.IsOffline {
+		err = s.session.Client.TakeOver()
+	}
+	if health := s.session.Client.GetHealth(); err != nil || health.Ready || !health.IsTakingOver {
+		s.redirectOrFail(writer, err, "")
 		return
 	}
-	code, err := s.session.Client.SignTakeoverCode()
+	code, err := s.session.SignTakeoverCode()
 	s.redirectToDraft(writer, "balance-code", draft{Code: code}, err)
 }
 
