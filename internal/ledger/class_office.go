@@ -71,6 +71,24 @@ const (
 	knownHeightOffset = 64
 )
 
+// kindReferencedRedeem is the first byte of a KindRedeem with a RepeatSlot and a Reference, from format 6.
+const kindReferencedRedeem Kind = 60
+
+// Reference identifies a shop's claim without disclosing its text: ReferenceKeyIDSize bytes that identify a secret key,
+// and then a digest under that key.
+type Reference [8]byte
+
+// ReferenceKeyIDSize is the size of the first part of a Reference.
+const ReferenceKeyIDSize = 2
+
+// IsComparable reports whether both references are set under one key, so that they differ only if their claims do.
+func (r Reference) IsComparable(other Reference) bool {
+	return r != Reference{} && other != Reference{} && [ReferenceKeyIDSize]byte(r[:]) == [ReferenceKeyIDSize]byte(other[:])
+}
+
+// HasReference reports whether t is a redemption with a Reference.
+func (t Transaction) HasReference() bool { return Kind(t[0]).hasField(fieldReference) }
+
 // Revision describes the approval that a KindFundPayout belongs to. Nothing
 // changes until all its transactions have executed.
 type Revision struct {
@@ -140,6 +158,7 @@ const (
 	fieldExpiry
 	fieldRepeatSlot
 	fieldKnownHeight
+	fieldReference
 )
 
 type officeRule struct {
@@ -176,6 +195,8 @@ func buildOfficeRules() [256]officeRule {
 		rules[kind+format3KindOffset] = rules[kind]
 		rules[kind+format3KindOffset].fields |= fieldExpiry | fieldRepeatSlot
 	}
+	rules[kindReferencedRedeem] = rules[KindRedeem+format3KindOffset]
+	rules[kindReferencedRedeem].fields |= fieldReference
 	for _, kind := range []Kind{KindFreeze, KindUnfreeze} {
 		rules[kind+format3KindOffset] = rules[kind]
 	}
@@ -247,6 +268,8 @@ func (c *UnsignedTransaction) RepeatOutcome(outcome Outcome) []Outcome {
 func (c *UnsignedTransaction) getEncodedKind() Kind {
 	kind := c.Kind
 	switch {
+	case kind == KindRedeem && c.Reference != Reference{}:
+		kind = kindReferencedRedeem
 	case c.RepeatSlot != 0 || c.BindsSigner:
 		kind += format3KindOffset
 	case kind == KindFundPayout && c.Revision.isExtended():
@@ -277,6 +300,8 @@ func (c *UnsignedTransaction) validateOffice() error {
 	switch {
 	case encodedKind.hasField(fieldRepeatSlot) != (c.RepeatSlot != 0) || encodedKind.bindsSigner() != c.BindsSigner:
 		return fmt.Errorf("%v cannot have RepeatSlot %d and BindsSigner %t", c.Kind, c.RepeatSlot, c.BindsSigner)
+	case encodedKind.hasField(fieldReference) != (c.Reference != Reference{}):
+		return fmt.Errorf("%v cannot have Reference %x", c.Kind, c.Reference)
 	case c.KnownHeight != 0 && !encodedKind.hasField(fieldKnownHeight):
 		return fmt.Errorf("%v with BindsSigner %t cannot have KnownHeight %d", c.Kind, c.BindsSigner, c.KnownHeight)
 	case c.Kind == KindReplaceKey && len(c.Keys) != 2:
@@ -313,6 +338,9 @@ func (c *UnsignedTransaction) appendOfficeFields(buffer []byte) []byte {
 	}
 	if c.getEncodedKind().hasField(fieldKnownHeight) {
 		buffer = binary.AppendUvarint(buffer, c.KnownHeight)
+	}
+	if c.Reference != (Reference{}) {
+		buffer = append(buffer, c.Reference[:]...)
 	}
 	if c.Kind.hasField(fieldAccount) {
 		buffer = binary.AppendUvarint(buffer, uint64(c.Account))
@@ -359,6 +387,9 @@ func (c *UnsignedTransaction) readOfficeFields(reader *wire.Reader) {
 	if c.Kind.hasField(fieldKnownHeight) {
 		c.KnownHeight = reader.Uvarint()
 	}
+	if c.Kind.hasField(fieldReference) {
+		reader.Fill(c.Reference[:])
+	}
 	c.BindsSigner = c.Kind.bindsSigner()
 	// validateOffice refuses a kind that keeps its offset.
 	if c.KnownHeight != 0 {
@@ -368,6 +399,8 @@ func (c *UnsignedTransaction) readOfficeFields(reader *wire.Reader) {
 	switch {
 	case isExtended:
 		c.Kind = KindFundPayout
+	case c.Kind == kindReferencedRedeem && c.Reference != Reference{}:
+		c.Kind = KindRedeem
 	case c.RepeatSlot != 0 || c.BindsSigner:
 		c.Kind -= format3KindOffset
 	case c.ExpirySlot != 0 && c.Kind > KindFundPayout && !c.Kind.hasField(fieldRepeatSlot):

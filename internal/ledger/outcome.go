@@ -52,6 +52,9 @@ const (
 	OutcomeMayRepeat
 )
 
+// OutcomeReferenceSettled rejects a redemption because of UnsignedTransaction.Reference.
+const OutcomeReferenceSettled Outcome = 39
+
 // Outcomes of an OrderPart or a Part. No row with one of them moves money.
 const (
 	// OutcomeCancelled means that this transaction or an earlier one cancelled the part.
@@ -108,6 +111,7 @@ var outcomeReasons = [...]string{
 	OutcomeUnknownBlock:      "it names a block that did not exist yet",
 	OutcomeRevokedPayer:      "it would return money to an account that a revoked payer can spend from",
 	OutcomeRolesChanged:      "a key has lost a role, possibly after this was signed; sign it again, with --api or --known-block",
+	OutcomeReferenceSettled:  "this shop's reference was settled before",
 	OutcomeMayRepeat:         "it may repeat one of version 0.2.0 or earlier, whose amount the ledger did not keep",
 }
 

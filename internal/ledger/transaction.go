@@ -120,6 +120,9 @@ type UnsignedTransaction struct {
 	RoleChanges []RoleChange
 	// RepeatSlot, if not 0, rejects an issue or redemption if an equal one has executed in this slot or later.
 	RepeatSlot uint64
+	// Reference, if not zero, rejects a redemption if its account has had one with the same Reference. It requires
+	// RepeatSlot, which then disregards the redemptions that have a comparable Reference.
+	Reference Reference
 	// BindsSigner makes the ID of a freeze or unfreeze cover the signer's key. Only then has it an approver's authority.
 	BindsSigner bool
 	// KnownHeight is the latest block that the signers saw, or 0. A conflicting transaction in a later block rejects this

@@ -100,6 +100,9 @@ func (p *Proposal) Describe(genesis *chain.Genesis) string {
 	if p.RepeatSlot != 0 {
 		d.addLine("Unless", "an equal one has executed since %s, under version 0.3.0 or later", formatSlot(genesis, p.RepeatSlot))
 	}
+	if len(p.ReferenceKey) > 0 {
+		d.addLine("Unless", "the shop's reference was settled before; an equal amount under another reference of this console is no obstacle")
+	}
 	if p.ExpirySlot != 0 {
 		d.addLine("Expires", "%s", formatSlot(genesis, p.ExpirySlot))
 	}

@@ -22,6 +22,7 @@ func runOnForks(t *testing.T, test func(t *testing.T, network *apitest.Network))
 				network, fork := apitest.Start(t, 2), apitest.Start(t, 2)
 				network.Serve("fork:1", network.Signers[1], fork)
 				requireNoError(t, submitAction(t, connectOffice(network, "registrar"), issueAction))
+				synctest.Wait() // The fork produces its block at the same instant.
 				network.SetHalted(name == "longer fork")
 				fork.SetHalted(name == "shorter fork")
 				if member, signer := apitest.NewMember(3); name == "fork with another roster" {

@@ -86,3 +86,37 @@ func TestUnfreezeFailsIfAnInterruptedFreezeFollowsIt(t *testing.T) {
 		requireNoError(t, errors.Join(err, errors.Join(result.Rejections...)))
 	})
 }
+
+func TestFreezeTakesOneBlockIfTheFirstValidatorDropsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := apitest.Start(t, 2)
+		network.ServeFaulty(func(honest http.Handler, writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == "/v1/submit" {
+				_, _ = io.WriteString(writer, "{}")
+				return
+			}
+			honest.ServeHTTP(writer, request)
+		})
+		office := connectOffice(network, "registrar", "faulty:1", "honest:1")
+		expectedHeight := network.State.GetSummary().Height + 1
+		if result, err := office.SetFrozen(t.Context(), 1, true); err != nil || result.Height != expectedHeight {
+			t.Errorf("the freeze executed in block %d with the error %v, expected block %d", result.Height, err, expectedHeight)
+		}
+	})
+}
+
+func TestUnfreezeDoesNotLiftAFreezeThatExecutedWhileItConnected(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := apitest.Start(t, 2)
+		network.AdvanceBlocks(1)
+		freeze := sync.OnceFunc(func() { _, _ = connectOffice(network, "registrar").SetFrozen(t.Context(), 1, true) })
+		network.ServeFaulty(func(honest http.Handler, writer http.ResponseWriter, request *http.Request) {
+			freeze()
+			honest.ServeHTTP(writer, request)
+		})
+		result, err := connectOffice(network, "registrar", "faulty:1").SetFrozen(t.Context(), 1, false)
+		if account, _ := network.State.GetAccount(1); err != nil || len(result.Rejections) == 0 || !account.Frozen {
+			t.Errorf("frozen is %t after the result %+v and the error %v, expected a rejection", account.Frozen, result, err)
+		}
+	})
+}

@@ -227,19 +227,57 @@ func (o *Office) executeTransactions(ctx context.Context, stage string, transact
 		}
 		return pending, signersError
 	})
-	hasOutcomes := true
-	for index := 0; err == nil && index < len(ids); index++ {
-		var outcomes []ledger.Outcome
-		record := records[ids[index]]
-		outcomes, err = record.Outcomes.Expand(rowCounts[index])
-		result.Height, result.Outcomes, hasOutcomes = max(result.Height, record.Height), append(result.Outcomes, outcomes...), hasOutcomes && record.HasOutcomes()
+	if err == nil {
+		err = result.addOutcomes(records, ids, rowCounts)
 	}
 	// A validator may have omitted the records in the first poll.
 	result.WasExecuted = err == nil && (result.WasExecuted || result.Height <= startHeight)
-	if !hasOutcomes {
-		result.Outcomes = nil
-	}
 	return result, err
+}
+
+// addOutcomes sets Height and Outcomes from the records of the transactions with ids and rowCounts.
+func (r *Result) addOutcomes(records map[chain.Hash]system.Record, ids []chain.Hash, rowCounts []int) error {
+	hasOutcomes := true
+	for index, id := range ids {
+		record := records[id]
+		outcomes, err := record.Outcomes.Expand(rowCounts[index])
+		if err != nil {
+			return err
+		}
+		r.Height, r.Outcomes, hasOutcomes = max(r.Height, record.Height), append(r.Outcomes, outcomes...), hasOutcomes && record.HasOutcomes()
+	}
+	if !hasOutcomes {
+		r.Outcomes = nil
+	}
+	return nil
+}
+
+// FindRecords returns the IDs of the proposal's transactions, and the result of api.Client.GetRecords for them.
+func (o *Office) FindRecords(ctx context.Context, proposal *Proposal) ([]chain.Hash, map[chain.Hash]system.Record, error) {
+	ids, err := proposal.ListTransactionIDs()
+	if err != nil {
+		return nil, nil, err
+	}
+	records, err := o.Client.GetRecords(ctx, ids)
+	return ids, records, err
+}
+
+// ReadResult is SubmitProposal without a submission, so one approval suffices. WasExecuted is false, and the rest of
+// the result is empty, unless all transactions have executed.
+func (o *Office) ReadResult(ctx context.Context, proposal *Proposal) (Result, error) {
+	ids, records, err := o.FindRecords(ctx, proposal)
+	if err != nil || len(records) < len(ids) {
+		return Result{}, api.IgnoreIncomplete(err)
+	}
+	var rowCounts []int
+	for _, contents := range proposal.listUnsigned() {
+		rowCounts = append(rowCounts, contents.CountRows())
+	}
+	result := Result{WasExecuted: true}
+	if err := result.addOutcomes(records, ids, rowCounts); err != nil {
+		return Result{}, err
+	}
+	return o.explainOutcomes(ctx, proposal, result)
 }
 
 // SubmitProposal executes an approved proposal, unless it has executed already.
@@ -267,6 +305,11 @@ func (o *Office) submitProposal(
 	if err != nil {
 		return result, err
 	}
+	return o.explainOutcomes(ctx, proposal, result)
+}
+
+// explainOutcomes returns result with the fields that follow from its Outcomes.
+func (o *Office) explainOutcomes(ctx context.Context, proposal *Proposal, result Result) (_ Result, err error) {
 	if rejection := o.findWholeRejection(ctx, proposal.Action, result.Outcomes); rejection != nil {
 		result.Rejections = []error{rejection}
 	} else if proposal.Kind == ledger.KindReversePayout {
@@ -379,44 +422,4 @@ func (o *Office) PrepareKeyReplacement(ctx context.Context, account uint32, newK
 		err = cmp.Or(entry.Refusal, fmt.Errorf("the request's key already belongs to account %s", ledger.FormatAccount(entry.Account)))
 	}
 	return Action{Kind: ledger.KindReplaceKey, Account: account, Keys: []chain.Key{info.Key, newKey}}, err
-}
-
-// SetFrozen freezes or unfreezes account. It needs one registrar or approver, and not the phone.
-func (o *Office) SetFrozen(ctx context.Context, account uint32, frozen bool) (Result, error) {
-	if _, err := o.requireRole(ctx, ledger.RoleRegistrar|ledger.RoleApprover); err != nil {
-		return Result{}, err
-	}
-	contents := ledger.UnsignedTransaction{Kind: ledger.KindUnfreeze, Account: account, Salt: drawSalt(), BindsSigner: true}
-	if frozen {
-		contents.Kind = ledger.KindFreeze
-	}
-	for {
-		contents.KnownHeight = o.Client.GetVerifiedHeight()
-		transaction, err := contents.Sign(o.Client.Genesis.ID(), o.Key)
-		if err != nil {
-			return Result{}, err
-		}
-		result, err := o.executeTransactions(ctx, "Submitting", []ledger.Transaction{transaction})
-		// A superseded freeze is signed again, since its user is still waiting. Otherwise a validator that shows an old
-		// block could prevent it.
-		if err != nil || !slices.Contains(result.Outcomes, ledger.OutcomeSuperseded) {
-			if result.listRejections(nil); err == nil && len(result.Rejections) == 0 && !frozen {
-				err = o.checkUnfrozen(ctx, account, result.Height)
-			}
-			return result, err
-		}
-	}
-}
-
-// checkUnfrozen fails if a freeze has followed the unfreeze at height, as one in the same block always does. Only the
-// user can tell whether that freeze is to be lifted too.
-func (o *Office) checkUnfrozen(ctx context.Context, account uint32, height uint64) error {
-	switch info, err := o.Client.GetAccount(ctx, account); {
-	case err != nil:
-		return fmt.Errorf("the unfreeze executed in block %d, but it is unknown whether a freeze followed it: %w", height, err)
-	case info.FrozenBy != 0:
-		return fmt.Errorf("account %s is still frozen in %v, because a freeze executed after this unfreeze; to lift that too, repeat this command",
-			ledger.FormatAccount(account), info.Block)
-	}
-	return nil
 }

@@ -3,16 +3,22 @@ package office
 import (
 	"cmp"
 	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"regexp"
+
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/bilvana/mixledger/internal/base/wire"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/crypto/bls"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/ledger/amount"
+	"github.com/bilvana/mixledger/internal/ledger/system"
+	"github.com/bilvana/mixledger/internal/office/payout"
 	"github.com/bilvana/mixledger/internal/office/sheet"
 )
 
@@ -49,6 +55,26 @@ func (a Action) CheckPayees() error {
 		}
 	}
 	return nil
+}
+
+// NormalizeClaimReference returns the form in which a shop's references are compared: without letter case, separators
+// and leading zeros.
+func NormalizeClaimReference(text string) string {
+	text = payout.NormalizeReference(norm.NFKC.String(text))
+	return cmp.Or(system.BuildNameKey(text), text)
+}
+
+// computeReference returns that of the row at index, or zero. The key keeps a validator from testing guesses of the text,
+// which may hold a name.
+func (a Action) computeReference(index int) (reference ledger.Reference) {
+	if len(a.ReferenceKey) == 0 || index >= len(a.Payees) {
+		return reference
+	}
+	mac := hmac.New(sha256.New, a.ReferenceKey)
+	copy(reference[:], mac.Sum(nil))
+	fmt.Fprintf(mac, "%d %s", a.Outputs[index].Recipient, NormalizeClaimReference(a.Payees[index].Reference))
+	copy(reference[ledger.ReferenceKeyIDSize:], mac.Sum(nil))
+	return reference
 }
 
 // computePayeeDigest binds each payee to its transaction in contents. The proposal must pass CheckPayees.

@@ -3,6 +3,7 @@ package office
 import (
 	"crypto/ed25519"
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -46,6 +47,8 @@ type Action struct {
 	Notes []string `json:"notes,omitempty"`
 	// Payees is empty, or holds the bank details for each of the Outputs of a redemption.
 	Payees []Payee `json:"payees,omitempty"`
+	// ReferenceKey, if not empty, gives the transaction of each of Payees a ledger.Reference.
+	ReferenceKey []byte `json:"reference_key,omitempty"`
 	// RepeatSlot is ledger.UnsignedTransaction.RepeatSlot.
 	RepeatSlot uint64 `json:"repeat_slot,omitempty"`
 	// KnownHeight is ledger.UnsignedTransaction.KnownHeight: the block from which the first approver prepared the action.
@@ -68,8 +71,11 @@ func NewPayoutAction(name string, payers []uint32, list *payout.List) Action {
 // IsPayoutApproval reports whether the action approves a payout, in any format.
 func (a Action) IsPayoutApproval() bool { return a.Kind.IsPayoutApproval() }
 
-// IsSettlement reports whether the action redeems from several accounts. Each is a transaction with its own outcome.
-func (a Action) IsSettlement() bool { return a.Kind == ledger.KindRedeem && len(a.Outputs) > 1 }
+// IsSettlement reports whether the action redeems from several accounts, or for payees. Each row is a transaction with
+// its own outcome.
+func (a Action) IsSettlement() bool {
+	return a.Kind == ledger.KindRedeem && (len(a.Outputs) > 1 || len(a.Outputs) == 1 && len(a.Payees) > 0)
+}
 
 // Equal reports whether a and other ask for the same, whatever approval they replace.
 func (a Action) Equal(other Action) bool {
@@ -127,7 +133,8 @@ func (p *Proposal) listUnsigned() []ledger.UnsignedTransaction {
 	}
 	var contents []ledger.UnsignedTransaction
 	if p.IsSettlement() && !p.IsObsolete() {
-		for base.Outputs = range slices.Chunk(p.Outputs, 1) {
+		for index := range p.Outputs {
+			base.Outputs, base.Reference = p.Outputs[index:index+1], p.computeReference(index)
 			contents = append(contents, base)
 		}
 		return contents
@@ -247,6 +254,18 @@ func (p *Proposal) assembleTransactions() ([]ledger.Transaction, error) {
 		transactions = append(transactions, transaction)
 	}
 	return transactions, nil
+}
+
+// ListTransactionIDs returns the IDs of the proposal's transactions, which do not depend on its approvals.
+func (p *Proposal) ListTransactionIDs() (ids []chain.Hash, _ error) {
+	for _, contents := range p.listUnsigned() {
+		encoded, err := contents.Encode()
+		if err != nil {
+			return nil, err
+		}
+		ids = append(ids, sha256.Sum256(encoded))
+	}
+	return ids, nil
 }
 
 // DecodeProposal parses a proposal and verifies its approvals against genesis.

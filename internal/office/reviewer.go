@@ -42,6 +42,13 @@ func (r Reviewer) collectNotes(ctx context.Context, proposal *Proposal) ([]strin
 		}
 		proposal.RoleProof = r.Roles.Encode()
 	}
+	if r.Session != nil && len(proposal.Payees) > 0 && len(proposal.Approvals) > 0 {
+		// The bank's file needs both signatures, so a lost one can be repeated, also after the expiry.
+		if executed, _ := r.Session.ReadSettlement(ctx, proposal); len(executed) > 0 {
+			return []string{"this settlement has executed already, and nothing is redeemed twice; your signature restores its file for the bank"},
+				proposal.CheckApprover(r.Genesis, r.Key)
+		}
+	}
 	err := cmp.Or(proposal.CheckApprover(r.Genesis, r.Key), proposal.CheckExpiry(r.Genesis, r.Now), proposal.CheckRepeatsKnown())
 	switch {
 	case err != nil:

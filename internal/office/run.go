@@ -128,7 +128,7 @@ func (r *payoutRunner) refreshOutcomes(ctx context.Context) error {
 		switch outcome := &r.outcomes[index]; {
 		case state.Status == payout.StatusPaid && !outcome.IsPaid():
 			*outcome = payout.Outcome{Status: payout.StatusAlreadyPaid}
-		case state.Status != payout.StatusPaid && record.GetRow(r.List.Rows[index].Recipient).Paid:
+		case state.Status != payout.StatusPaid && (outcome.IsPaid() || record.GetRow(r.List.Rows[index].Recipient).Paid):
 			*outcome = state
 		}
 	}

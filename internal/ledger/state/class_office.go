@@ -13,7 +13,9 @@ import (
 // officeClass orders transactions by kind and ID, and executes each ID once.
 type officeClass struct{}
 
-func (officeClass) isAdmissible(*State, *candidate) bool { return true }
+func (officeClass) isAdmissible(s *State, item *candidate) bool {
+	return s.next.protocol.Format >= chain.Format6 || !item.transaction.HasReference()
+}
 
 func (officeClass) isStale(s *State, item *candidate) bool {
 	_, executed := s.officeIndexes[item.id]

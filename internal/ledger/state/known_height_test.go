@@ -61,6 +61,32 @@ func TestRedemptionNeedsAnAcknowledgementOfARecentEqualOne(t *testing.T) {
 	f.requireOutcomes(f.signOnline(redemption), ledger.OutcomeConfirmed)
 }
 
+func TestRedemptionIsIdentifiedByItsReference(t *testing.T) {
+	f := newFixture(t, 2, 100)
+	signRedemption := func(reference ledger.Reference, account uint32, amount uint64) ledger.Transaction {
+		return f.signOnline(ledger.UnsignedTransaction{
+			Kind: ledger.KindRedeem, ExpirySlot: distantSlot, RepeatSlot: 10, Reference: reference, Outputs: []ledger.Output{{Recipient: account, Amount: amount}},
+		})
+	}
+	first, second, third, ofOtherKey := ledger.Reference{1, 1, 1}, ledger.Reference{1, 1, 2}, ledger.Reference{1, 1, 3}, ledger.Reference{1, 2, 1}
+	f.commitInSlots(20)
+	f.requireOutcomes(signRedemption(first, 0, 101), ledger.OutcomeInsufficientFunds)
+	f.requireOutcomes(signRedemption(first, 0, 10), ledger.OutcomeConfirmed)
+	f.requireOutcomes(signRedemption(second, 0, 10), ledger.OutcomeConfirmed)
+	f.requireOutcomes(signRedemption(first, 1, 10), ledger.OutcomeConfirmed)
+	f.requireOutcomes(signRedemption(ofOtherKey, 0, 10), ledger.OutcomeRepeatsEarlier)
+	f.requireOutcomes(signRedemption(ledger.Reference{}, 0, 10), ledger.OutcomeRepeatsEarlier)
+	f.commitInSlots(21)
+	f.requireOutcomes(signRedemption(first, 0, 11), ledger.OutcomeReferenceSettled)
+	f.commitBlock(signRedemption(third, 0, 5), signRedemption(third, 0, 5))
+	f.requireBalances(75, 90)
+
+	f = newFormatFixture(t, chain.Format5, 1, 100)
+	if batch, err := f.state.Check(signRedemption(first, 0, 10)); err != nil || batch.InvalidCount != 1 {
+		t.Errorf("format 5 admits a redemption with a reference, or has the error %v", err)
+	}
+}
+
 func TestExpiryOutlastsAStepBackAndSparesLaterProposals(t *testing.T) {
 	f := newFixture(t, 1, 0)
 	f.commitInSlots(90)

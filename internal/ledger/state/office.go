@@ -70,6 +70,9 @@ func (e officeExecutor) executeTransaction(item *candidate) {
 		ID: item.id, Height: e.summary.Height, Kind: contents.Kind,
 		Account: contents.Account, Payout: contents.Payout, Outcomes: summary, Refund: refund,
 	}
+	if contents.Kind == ledger.KindRedeem {
+		record.Payout = ledger.PayoutID(contents.Reference)
+	}
 	record.IsByApprover = e.summary.Format >= chain.Format4 && contents.Kind == ledger.KindUnfreeze && e.isByApprover(item)
 	if transfer.Change != 0 {
 		record.Account, record.Change = transfer.Account, transfer.Change
@@ -105,6 +108,10 @@ func (e officeExecutor) changeSupply(executeRow func(ledger.Output) ledger.Outco
 	contents := &e.contents
 	transfer := system.NewSupplyTransfer(contents.Kind, contents.Outputs[0])
 	isComparable := e.summary.Format >= chain.Format3 && len(contents.Outputs) == 1
+	if e.isReferenceSettled() {
+		e.outcomes = contents.RepeatOutcome(ledger.OutcomeReferenceSettled)
+		return system.Transfer{}
+	}
 	if isComparable && e.isRepeatedTransfer(transfer) {
 		e.outcomes = contents.RepeatOutcome(ledger.OutcomeRepeatsEarlier)
 		return system.Transfer{}
@@ -122,10 +129,24 @@ func (e officeExecutor) changeSupply(executeRow func(ledger.Output) ledger.Outco
 	return transfer
 }
 
+// isReferenceSettled reports whether a confirmed redemption had the account and the Reference of the current one.
+func (e officeExecutor) isReferenceSettled() bool {
+	reference, account := ledger.PayoutID(e.contents.Reference), e.contents.Outputs[0].Recipient
+	if reference == (ledger.PayoutID{}) {
+		return false
+	}
+	for index := range e.officeLog {
+		if record := &e.officeLog[index]; record.Payout == reference && record.Kind == ledger.KindRedeem && record.Account == account && record.Change != 0 {
+			return true
+		}
+	}
+	return e.state.eventHeights[officeEvent{ledger.KindRedeem, account, reference, false}] > 0
+}
+
 // isRepeatedTransfer reports whether the current issue or redemption repeats one that its approvers did not acknowledge.
 func (e officeExecutor) isRepeatedTransfer(transfer system.Transfer) bool {
 	for _, log := range [][]system.Record{e.state.officeLog, e.officeLog} {
-		record := system.FindEqualRecord(log, e.contents.Kind, transfer)
+		record := system.FindEqualRecord(log, e.contents.Kind, transfer, e.contents.Reference)
 		if record != nil && e.editor.IsUnacknowledged(record, &e.contents) {
 			return true
 		}

@@ -35,7 +35,7 @@ func (s *State) restoreSystem() {
 	}
 }
 
-// officeEvent is a confirmed freeze, unfreeze or reversal.
+// officeEvent is a confirmed freeze, unfreeze, reversal, or redemption with a reference.
 type officeEvent struct {
 	kind    ledger.Kind
 	account uint32
@@ -48,7 +48,8 @@ func (s *State) indexRecord(index int) {
 	record := &s.officeLog[index]
 	s.officeIndexes[record.ID] = index
 	// A record of format 1 has no kind. Its freeze counts as an approver's, which no older unfreeze can lift.
-	isEvent := record.Kind == ledger.KindFreeze || record.Kind == ledger.KindUnfreeze || record.Kind == ledger.KindReversePayout
+	isEvent := record.Kind == ledger.KindFreeze || record.Kind == ledger.KindUnfreeze || record.Kind == ledger.KindReversePayout ||
+		record.Kind == ledger.KindRedeem && record.Payout != ledger.PayoutID{}
 	if isEvent && len(record.Outcomes) == 0 {
 		s.eventHeights[officeEvent{record.Kind, record.Account, record.Payout, false}] = record.Height
 		s.eventHeights[officeEvent{record.Kind, record.Account, record.Payout, record.IsByApprover}] = record.Height

@@ -55,3 +55,12 @@ func (p PayoutProof) Verify(commitment ledger.SystemCommitment, id ledger.Payout
 	}
 	return nil, nil
 }
+
+// ListDigests returns the digest of each payout. They are unproven until Verify succeeds.
+func (p PayoutProof) ListDigests() map[ledger.PayoutID]chain.Hash {
+	digests := make(map[ledger.PayoutID]chain.Hash)
+	for entry := range slices.Chunk(p.Digests, digestEntrySize) {
+		digests[ledger.PayoutID(entry)] = chain.Hash(entry[len(ledger.PayoutID{}):])
+	}
+	return digests
+}

@@ -15,7 +15,7 @@ type Record struct {
 	Height   uint64                `json:"height"`
 	Kind     ledger.Kind           `json:"kind"`
 	Account  uint32                `json:"account"`
-	Payout   ledger.PayoutID       `json:"payout"`
+	Payout   ledger.PayoutID       `json:"payout"` // of a redemption, its ledger.Reference
 	Outcomes ledger.OutcomeSummary `json:"outcomes"`
 	// Slot and Change are set from format 3. Change is the effect on the balance of Account of an issue or a redemption
 	// of one row, or of a payout's approval or closure.

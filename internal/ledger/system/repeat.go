@@ -29,8 +29,8 @@ func convertArabicDigit(character rune) rune {
 	return character
 }
 
-// buildNameKey removes what two spellings of one name differ in: ASCII letter case, separators and leading zeros.
-func buildNameKey(name string) string {
+// BuildNameKey removes what two spellings of one name differ in: ASCII letter case, separators and leading zeros.
+func BuildNameKey(name string) string {
 	var key strings.Builder
 	for _, match := range nameParts.FindAllStringSubmatch(strings.Map(convertArabicDigit, name), -1) {
 		switch number, letter := match[1], match[2]; {
@@ -47,8 +47,8 @@ func buildNameKey(name string) string {
 
 // hasSimilarName reports whether name is another spelling of p's.
 func (p *Payout) hasSimilarName(name string) bool {
-	key := buildNameKey(name)
-	return key != "" && key == buildNameKey(p.Name)
+	key := BuildNameKey(name)
+	return key != "" && key == BuildNameKey(p.Name)
 }
 
 // NewCandidate returns a payout with name and outputs, for FindRepeats and CountEqualRows.

@@ -16,7 +16,7 @@ func TestSimilarNames(t *testing.T) {
 		{"2027-1-12", "2027-11-2"}: false, {"w12", "w1-2"}: false, {"week 2", "week 2 b"}: false,
 		{"север 1", "юг 1"}: false, {"w10", "w1"}: false,
 	} {
-		if actual := buildNameKey(names[0]) == buildNameKey(names[1]); actual != expected {
+		if actual := BuildNameKey(names[0]) == BuildNameKey(names[1]); actual != expected {
 			t.Errorf("%q gave %t, expected %t", names, actual, expected)
 		}
 	}

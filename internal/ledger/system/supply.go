@@ -17,11 +17,12 @@ func NewSupplyTransfer(kind ledger.Kind, output ledger.Output) Transfer {
 	return Transfer{output.Recipient, int64(output.Amount)}
 }
 
-// FindEqualRecord returns the latest record of log that has kind and transfer, or nil.
-func FindEqualRecord(log []Record, kind ledger.Kind, transfer Transfer) *Record {
+// FindEqualRecord returns the latest record of log that has kind and transfer, or nil. It skips those that reference,
+// which may be zero, shows to be of another claim.
+func FindEqualRecord(log []Record, kind ledger.Kind, transfer Transfer, reference ledger.Reference) *Record {
 	for index := range slices.Backward(log) {
 		record := &log[index]
-		if record.Kind == kind && (Transfer{record.Account, record.Change}) == transfer {
+		if record.Kind == kind && (Transfer{record.Account, record.Change}) == transfer && !reference.IsComparable(ledger.Reference(record.Payout)) {
 			return record
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/bilvana/mixledger/internal/ledger"
 )
@@ -28,6 +29,20 @@ func (c *Client) Resubmit(ctx context.Context, transactions []ledger.Transaction
 	c.addressIndex = c.lastSubmitIndex
 	c.rotateValidator()
 	return c.Submit(ctx, transactions)
+}
+
+// StartBroadcast offers transaction once to each validator but the selected one, in the background, until stop is called.
+func (c *Client) StartBroadcast(ctx context.Context, transaction ledger.Transaction) (stop func()) {
+	var group sync.WaitGroup
+	ctx, cancel := context.WithCancel(ctx)
+	for index, address := range c.addresses {
+		if index != c.addressIndex {
+			group.Go(func() {
+				_ = postRequest(ctx, c.transport, "https://"+address+submitMethod.path, []byte(transaction), new(struct{}))
+			})
+		}
+	}
+	return func() { cancel(); group.Wait() }
 }
 
 // queryAccount returns the unverified answer of the validator at address.

@@ -71,8 +71,9 @@ type Client struct {
 	isPinned bool
 	// rosters leads to the latest verified roster. Handshakes read it on other goroutines.
 	rosters atomic.Pointer[chain.RosterChain]
-	// highest is the highest verified header.
-	highest chain.Header
+	// highest is the highest verified header, and highestTime the time of its verification.
+	highest     chain.Header
+	highestTime time.Time
 	// earlierRosters holds each value that rosters has had before, by epoch.
 	earlierRosters []chain.RosterChain
 	// blockIDs holds the verified blocks by height, and forkError the first conflict between them.
@@ -335,6 +336,9 @@ func (c *Client) verifyProof(request proofRequest, response proofResponse) (chai
 		if err = c.rosters.Load().VerifyHeader(c.scheme, c.Genesis.ID(), proof); err == nil {
 			err = c.recordHeader(header)
 		}
+	}
+	if err == nil && proof.Header.Height > c.highest.Height {
+		c.highestTime = time.Now()
 	}
 	if err == nil && proof.Header.Height >= c.highest.Height {
 		c.highest = proof.Header

@@ -21,7 +21,19 @@ const (
 	minStallTimeout = 15 * time.Second
 	// maxClockLead is the largest lead of this machine's clock that WaitForCurrentBlock waits out.
 	maxClockLead = 5 * time.Minute
+	// instantDuration is the time within which GetKnownHeight takes an answer for an immediate one.
+	instantDuration = 2 * time.Second
 )
+
+// GetKnownHeight returns the verified height, without the blocks that may have been saved while Connect waited for it.
+// The user who started the command cannot have known those. It depends on no wall clock.
+func (c *Client) GetKnownHeight() uint64 {
+	delay := c.highestTime.Sub(c.connectTime) - instantDuration
+	if c.highest.Height > c.connectHeight || delay <= 0 {
+		return c.highest.Height
+	}
+	return c.highest.Height - min(c.highest.Height, uint64(delay/c.Genesis.Parameters.BlockInterval)+1)
+}
 
 // MarkCurrent records that the client has verified the execution of a transaction which was first signed after Connect.
 func (c *Client) MarkCurrent() { c.isMarkedCurrent = true }

@@ -49,6 +49,7 @@ var (
 	// A registrar knows who holds each account, and so must not learn amounts.
 	payoutMethod = method[payoutRequest, provenResponse[payoutOpening]]{"/v5/payout", ledger.RoleApprover | ledger.RoleAuditor | ledger.RolePayer}
 
+	logMethod            = method[uint32, provenResponse[recordsOpening]]{"/v6/log", payoutMethod.roles}
 	repeatsMethod        = method[repeatsRequest, []system.Repeat]{"/v4/repeats", payoutMethod.roles}
 	previousPayoutMethod = method[ledger.PayoutID, []ledger.PayoutID]{"/v5/previous-payout", payoutMethod.roles}
 	equalRecordMethod    = method[equalRecordRequest, []chain.Hash]{"/v3/equal-record", ledger.RoleApprover}

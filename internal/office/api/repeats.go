@@ -63,7 +63,7 @@ func (c *Client) FindPreviousPayout(ctx context.Context, id ledger.PayoutID) ([]
 
 func (c call) findEqualRecord(request equalRecordRequest) ([]chain.Hash, error) {
 	transfer := system.NewSupplyTransfer(request.Kind, request.Output)
-	if record := system.FindEqualRecord(c.state.GetSystem().Records, request.Kind, transfer); record != nil {
+	if record := system.FindEqualRecord(c.state.GetSystem().Records, request.Kind, transfer, ledger.Reference{}); record != nil {
 		return []chain.Hash{record.ID}, nil
 	}
 	return nil, nil
@@ -91,5 +91,5 @@ func (c *Client) FindEqualRecord(ctx context.Context, kind ledger.Kind, output l
 	})
 	compareHeights := func(a, b system.Record) int { return cmp.Compare(a.Height, b.Height) }
 	log := slices.SortedFunc(maps.Values(records), compareHeights)
-	return system.FindEqualRecord(log, kind, system.NewSupplyTransfer(kind, output)), err
+	return system.FindEqualRecord(log, kind, system.NewSupplyTransfer(kind, output), ledger.Reference{}), err
 }

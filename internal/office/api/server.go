@@ -101,6 +101,7 @@ func newHandler(config Config) http.Handler {
 	registerMethod(h, findMethod, proveResult(call.openKeys))
 	registerMethod(h, accountMethod, proveResult(call.openAccount))
 	registerMethod(h, payoutMethod, proveResult(call.openPayout))
+	registerMethod(h, logMethod, proveResult(call.openLog))
 	registerMethod(h, repeatsMethod, call.findRepeats)
 	registerMethod(h, previousPayoutMethod, call.findPreviousPayout)
 	registerMethod(h, equalRecordMethod, call.findEqualRecord)
