@@ -1,12 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/netip"
 	"net/url"
@@ -17,7 +17,6 @@ import (
 	"github.com/bilvana/mixledger/internal/office/console/auditor"
 	"github.com/bilvana/mixledger/internal/office/console/jobs"
 	"github.com/bilvana/mixledger/internal/office/console/records"
-	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
 type recordsFlag struct {
@@ -77,6 +76,7 @@ func (c *officeServeCommand) Run(ctx context.Context) (err error) {
 type officeInboxCommand struct {
 	Console            *url.URL `arg:"" help:"The console's address, such as https://office.example.org:8470."`
 	ConsoleCertificate string   `placeholder:"FILE" help:"PEM certificate to trust in place of this computer's certificate authorities."`
+	Settlements        string   `type:"path" placeholder:"DIRECTORY" help:"Encrypted copies of the settlements that you sign. The default is the key's path with .settlements appended."`
 	roleFlags
 	consoleAPIFlag
 }
@@ -92,7 +92,10 @@ func (c *officeInboxCommand) Run(ctx context.Context) error {
 			return errors.Join(fmt.Errorf("%s holds no PEM certificate", c.ConsoleCertificate), err)
 		}
 	}
-	server, err := approver.NewServer(approver.Config{Genesis: c.genesis, APIAddresses: c.API, Key: c.key, ConsoleURL: c.Console, Transport: transport})
+	server, err := approver.NewServer(approver.Config{
+		Genesis: c.genesis, APIAddresses: c.API, Key: c.key, ConsoleURL: c.Console, Transport: transport,
+		SettlementDirectory: cmp.Or(c.Settlements, c.KeyPath+".settlements"),
+	})
 	if err != nil {
 		return err
 	}
@@ -128,11 +131,7 @@ func (c *officeBackupCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	store, err := records.Open(c.Records, passphrase)
-	if err != nil {
-		return err
-	}
-	return errors.Join(vfs.ReplaceFile(c.File, func(output io.Writer) error { return store.WriteBackup(ctx, output) }), store.Close())
+	return records.CreateBackup(ctx, c.Records, passphrase, c.File)
 }
 
 type officeRestoreCommand struct {

@@ -75,7 +75,9 @@ func startConsole(ctx context.Context, group *errgroup.Group, cluster *devnet.Cl
 		printLine(&text, "  %-14s %s/sign-in?name=%s", name, consoleURL, name)
 	}
 	for _, name := range approverNames {
-		inbox, err := approver.NewServer(approver.Config{Genesis: cluster.Genesis, APIAddresses: addresses, Key: keys[name], ConsoleURL: consoleURL})
+		inbox, err := approver.NewServer(approver.Config{
+			Genesis: cluster.Genesis, APIAddresses: addresses, Key: keys[name], ConsoleURL: consoleURL, SettlementDirectory: filepath.Join(directory, name+".settlements"),
+		})
 		if err != nil {
 			return "", err
 		}

@@ -2,11 +2,13 @@ package approver
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
 
 	"github.com/bilvana/mixledger/internal/ledger/amount"
 	"github.com/bilvana/mixledger/internal/office"
@@ -15,11 +17,11 @@ import (
 )
 
 // sendBankFile builds a settlement's bank file from what two approvers have signed and the ledger has redeemed. It takes
-// nothing from the console on trust, so even the file's name is the block on which the approvers signed.
+// nothing from the console on trust, so even the file's name has only what the approvers signed.
 func (s *Server) sendBankFile(writer http.ResponseWriter, request *http.Request) error {
-	ctx := request.Context()
+	ctx, path := request.Context(), "/approvals/"+request.PathValue("id")
 	var encoded []byte
-	if err := s.callConsole(ctx, http.MethodPost, "/approvals/"+request.PathValue("id")+"/bank", nil, &encoded); err != nil {
+	if err := s.callConsole(ctx, http.MethodPost, path+"/bank", nil, &encoded); err != nil {
 		return err
 	}
 	proposal, err := office.UnpackProposal(s.Genesis, encoded)
@@ -43,7 +45,22 @@ func (s *Server) sendBankFile(writer http.ResponseWriter, request *http.Request)
 	for index, rejection := range rejections {
 		isRedeemed[index] = rejection == ""
 	}
-	return page.SendTable(writer, request, fmt.Sprintf("settlement of block %d", proposal.KnownHeight), func(output io.Writer) error {
+	name := fmt.Sprintf("settlement %x of block %d", proposal.Salt, proposal.KnownHeight)
+	table, err := page.BuildTable(request, name, func(output io.Writer) error {
 		return proposal.WriteBankFile(output, amount.GetCurrency(s.Genesis), isRedeemed)
 	})
+	if err != nil {
+		return err
+	}
+	// No file leaves unless its download is recorded, and nothing that can fail follows the record.
+	var notice DownloadNotice
+	if count, err := strconv.Atoi(request.PostFormValue("downloads")); err == nil {
+		notice.ShownCount = &count
+	}
+	body, _ := json.Marshal(notice) // A number always encodes.
+	if err := s.callConsole(ctx, http.MethodPost, path+"/download", body, nil); err != nil {
+		return err
+	}
+	table.Send(writer)
+	return nil
 }

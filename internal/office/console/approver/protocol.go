@@ -18,9 +18,11 @@ import (
 //
 //	GET  /approvals                Inbox
 //	GET  /approvals/ID             Task
-//	POST /approvals/ID             the packed proposal, with the caller's approval last
+//	POST /approvals/ID             the packed proposal, with the caller's approval last; returns a Status
 //	POST /approvals/ID/decline     the reason, as text
-//	POST /approvals/ID/bank        returns the packed proposal of an executed settlement, and logs the download
+//	POST /approvals/ID/bank        returns the packed proposal of a settlement that has both approvals
+//	POST /approvals/ID/download    a DownloadNotice, once the bank's file is built
+//	POST /approvals/settlements    a SettlementCopy that has executed, and that the console lacks
 //
 // Each call has the header "Authorization: Approver KEY TIME SIGNATURE".
 
@@ -46,28 +48,58 @@ type Inbox struct {
 	// Name is the caller's.
 	Name    string  `json:"name"`
 	Entries []Entry `json:"entries"`
-	// Settlements lists the latest executed settlements that have a redeemed row.
+	// Settlements lists the latest settlements that have a bank file, and all whose file nobody has downloaded.
 	Settlements []Settlement `json:"settlements"`
+	// SettlementSalts identifies, in hexadecimal, each settlement of which the console has both approvals.
+	SettlementSalts []string `json:"settlement_salts"`
 }
 
 // Settlement is a request whose bank file can be downloaded.
 type Settlement struct {
 	Entry
-	// ExportedBy and ExportedAt describe the first download. ExportedAt alone is the time of a restore.
-	ExportedBy string `json:"exported_by"`
-	ExportedAt int64  `json:"exported_at"`
+	Downloads []Download `json:"downloads"`
+	// RestoredAt, if not 0, is the time of a restore, which may have lost a download.
+	RestoredAt int64 `json:"restored_at"`
+}
+
+// Download is one that has given an approver the bank's file.
+type Download struct {
+	UserName string `json:"user_name"`
+	Time     int64  `json:"time"`
+}
+
+// DownloadNotice asks the console to record a download.
+type DownloadNotice struct {
+	// ShownCount, if not nil, is the number of earlier downloads that the approver has seen.
+	ShownCount *int `json:"shown_count"`
+}
+
+// SettlementCopy is what the second approver's computer keeps of a settlement.
+type SettlementCopy struct {
+	Entry
+	// Proposal is packed, and has both approvals.
+	Proposal []byte `json:"proposal"`
+}
+
+// Status is the state of a request in the console's words.
+type Status struct {
+	IsWaiting bool   `json:"is_waiting"`
+	Text      string `json:"text"`
 }
 
 // Task is what the console asks an approver to sign.
 type Task struct {
 	Entry
+	// The fields after Status are empty unless the request is waiting.
+	Status Status `json:"status"`
 	// Proposal is the packed proposal, once it has the first approval.
 	Proposal []byte `json:"proposal,omitempty"`
 	// Action is set otherwise. It lacks what the first approver reads from the ledger: the approval that a correction
 	// replaces, the refund of a reversal, and the current key of an account.
 	Action       office.Action `json:"-"`
 	IsCorrection bool          `json:"is_correction"`
-	// Warnings names the shops of a settlement whose bank accounts are new. They are the console's own statement.
+	// Warnings names the shops of a settlement whose bank accounts are new, or that had a redemption outside the records.
+	// They are the console's own statement.
 	Warnings []string `json:"warnings,omitempty"`
 }
 

@@ -100,7 +100,7 @@ func completeAction(ctx context.Context, session *office.Office, requested offic
 		return session.PrepareKeyReplacement(ctx, requested.Account, requested.Keys[0])
 	case action.Kind == ledger.KindIssue && len(requested.Outputs) == 1 || action.Kind == ledger.KindRedeem && len(requested.Outputs) > 0:
 		action = office.NewSupplyAction(session.Client.Genesis, action.Kind, requested.Outputs[0], now, false)
-		action.Outputs, action.Payees = requested.Outputs, requested.Payees
+		action.Outputs, action.Payees, action.ReferenceKey = requested.Outputs, requested.Payees, requested.ReferenceKey
 		return action, nil
 	}
 	return action, fmt.Errorf("the console's request for the action %q is malformed", action.Kind)

@@ -50,11 +50,14 @@ type Config struct {
 	// ConsoleURL is the console's address, which Transport reaches. A nil Transport is the default one.
 	ConsoleURL *url.URL
 	Transport  http.RoundTripper
+	// SettlementDirectory holds a copy of each settlement that this approver has signed second. It is created when needed.
+	SettlementDirectory string
 }
 
 // review is a proposal that has been shown under a random token.
 type review struct {
 	token, path string
+	entry       Entry
 	proposal    *office.Proposal
 }
 
@@ -129,6 +132,13 @@ func (s *Server) callConsole(ctx context.Context, method, path string, body []by
 func (s *Server) showInbox(request *http.Request) (string, page.Data, error) {
 	var inbox Inbox
 	err := s.callConsole(request.Context(), http.MethodGet, "/approvals", nil, &inbox)
+	if err == nil {
+		var hasRecovered bool
+		if hasRecovered, err = s.recoverSettlements(request.Context(), inbox.SettlementSalts); hasRecovered {
+			inbox = Inbox{}
+			err = errors.Join(err, s.callConsole(request.Context(), http.MethodGet, "/approvals", nil, &inbox))
+		}
+	}
 	return "inbox", page.Data{"Title": "Approvals", "Inbox": inbox, "RefreshSeconds": 30}, err
 }
 
@@ -137,7 +147,9 @@ func (s *Server) showRequest(request *http.Request) (string, page.Data, error) {
 	var task Task
 	path := "/approvals/" + request.PathValue("id")
 	if err := s.callConsole(request.Context(), http.MethodGet, path, nil, &task); err != nil {
-		return "", nil, err
+		return "result", page.Data{"Title": "The request cannot be shown"}, err
+	} else if !task.Status.IsWaiting {
+		return "result", page.Data{"Title": task.Title, "Message": task.Status.Text}, nil
 	}
 	data := page.Data{"Title": task.Title, "Entry": task.Entry, "Warnings": task.Warnings}
 	proposal, err := s.decodeTask(task)
@@ -163,7 +175,7 @@ func (s *Server) showRequest(request *http.Request) (string, page.Data, error) {
 	for line := range strings.Lines(proposal.Describe(s.Genesis)) {
 		lines = append(lines, strings.SplitN(line, ":", 2))
 	}
-	shown := review{rand.Text(), path, proposal}
+	shown := review{rand.Text(), path, task.Entry, proposal}
 	data["Lines"], data["Notes"], data["Token"] = lines, notes, shown.token
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -178,7 +190,7 @@ func (s *Server) signReview(request *http.Request) (string, page.Data, error) {
 	defer s.mutex.Unlock()
 	index := slices.IndexFunc(s.reviews, func(shown review) bool { return shown.token == token })
 	if index < 0 {
-		return "", nil, errors.New("this page is out of date; open the request again")
+		return "result", page.Data{"Title": "This page is out of date"}, errors.New("open the request again, to see whether it has your signature")
 	}
 	proposal := *s.reviews[index].proposal
 	if err := proposal.Approve(s.Genesis, s.Key); err != nil {
@@ -188,16 +200,17 @@ func (s *Server) signReview(request *http.Request) (string, page.Data, error) {
 	if err == nil { // No signature leaves this computer unless the second approver would accept the file.
 		_, err = office.UnpackProposal(s.Genesis, encoded)
 	}
+	if err == nil && proposal.IsApproved() && proposal.IsSettlement() {
+		err = s.storeCopy(SettlementCopy{s.reviews[index].entry, encoded}, proposal.Salt)
+	}
 	if err != nil {
 		return "", nil, err
 	}
-	if err := s.callConsole(request.Context(), http.MethodPost, s.reviews[index].path, encoded, nil); err != nil {
+	var status Status
+	if err := s.callConsole(request.Context(), http.MethodPost, s.reviews[index].path, encoded, &status); err != nil {
 		return "result", page.Data{"Title": "The console has not confirmed your signature"}, err
 	}
-	if proposal.IsApproved() {
-		return "result", page.Data{"Title": "Signed", "Message": "The request has both approvals, and the console is submitting it."}, nil
-	}
-	return "result", page.Data{"Title": "Signed", "Message": "The request now waits for a second approver."}, nil
+	return "result", page.Data{"Title": "Signed", "Message": status.Text}, nil
 }
 
 func (s *Server) declineRequest(request *http.Request) (string, page.Data, error) {

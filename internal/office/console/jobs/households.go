@@ -1,11 +1,14 @@
 package jobs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/bilvana/mixledger/internal/enrolment"
+	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/office"
 	"github.com/bilvana/mixledger/internal/office/console/records"
 )
@@ -29,10 +32,20 @@ func (a *attempt) grantRequests(ctx context.Context) error {
 		return err
 	}
 	byOpensAccount, doneCount := make(map[bool][]records.Grant), len(grants)
+	var outdated []records.Grant
+	period := enrolment.ComputePeriodID(a.Period.Certificate())
 	for _, grant := range grants {
-		if grant.Code == "" && grant.Problem == "" {
+		switch {
+		case grant.Code != "" || grant.Problem != "":
+		case grant.Period != nil && !slices.Equal(grant.Period, period[:]):
+			grant.Problem = "the token period has changed since this request; let the phone scan the current invitation, and renew it"
+			outdated = append(outdated, grant)
+		default:
 			byOpensAccount[grant.Account == nil], doneCount = append(byOpensAccount[grant.Account == nil], grant), doneCount-1
 		}
+	}
+	if err := a.store.Update(ctx, func(tx *records.Tx) error { return tx.AnswerGrants(outdated) }); err != nil {
+		return err
 	}
 	reportProgress := a.session.OnProgress
 	a.session.OnProgress = nil
@@ -80,7 +93,7 @@ func (a *attempt) updateHousehold(ctx context.Context) error {
 	if a.Kind == records.JobCheckHousehold {
 		err = a.session.Client.WaitForCurrentBlock(ctx)
 	} else {
-		result, err = a.session.SetFrozen(ctx, *household.Account, a.Kind == records.JobFreeze)
+		result, err = a.changeFreeze(ctx, *household.Account)
 	}
 	if err != nil {
 		return err
@@ -89,6 +102,24 @@ func (a *attempt) updateHousehold(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	household.FrozenBy, household.CheckedAt = info.FrozenBy, info.Block.Time.Unix()
-	return errors.Join(append(result.Rejections, a.store.Update(ctx, func(tx *records.Tx) error { return tx.SetFrozen(household) }))...)
+	refusal, previousHeight := errors.Join(result.Rejections...), household.CheckedHeight
+	if a.Kind == records.JobUnfreeze && info.FrozenBy != 0 && (refusal == nil || slices.Contains(result.Outcomes, ledger.OutcomeFrozenLater)) {
+		refusal = errors.New("the account has a later freeze than the one that the page showed; to lift that too, choose Unfreeze again")
+	}
+	household.FrozenBy, household.CheckedAt, household.CheckedHeight = info.FrozenBy, info.Block.Time.Unix(), info.Block.Height
+	return cmp.Or(a.storeResult(ctx, func(tx *records.Tx) error {
+		return errors.Join(tx.SetFrozen(household, previousHeight), tx.RefreshPayableRows(*household.Account))
+	}), refusal)
+}
+
+// changeFreeze executes the job's transaction. An unfreeze has the height that its user saw, and a freeze that of its first attempt.
+func (a *attempt) changeFreeze(ctx context.Context, account uint32) (office.Result, error) {
+	change := office.FreezeChange{Account: account, IsFreeze: a.Kind == records.JobFreeze, KnownHeight: a.KnownHeight}
+	copy(change.Salt[:], a.Salt)
+	var group sync.WaitGroup
+	defer group.Wait()
+	return a.session.ChangeFreeze(ctx, change, func(height uint64) {
+		// A freeze does not wait for the records. Without the height, a later attempt may freeze the account again.
+		group.Go(func() { _ = a.store.Update(ctx, func(tx *records.Tx) error { return tx.SetKnownHeight(a.ID, height) }) })
+	})
 }

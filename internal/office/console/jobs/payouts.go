@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"slices"
 
+	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/office"
 	"github.com/bilvana/mixledger/internal/office/api"
 	"github.com/bilvana/mixledger/internal/office/console/records"
@@ -52,29 +54,70 @@ func (a *attempt) copyPayout(ctx context.Context, id int64, fileRows []payout.Ro
 		return err
 	})
 	run = office.PayoutRun{Name: stored.Name, List: new(payout.List), PayerKey: a.PayerKey, RowsPerBlock: office.DefaultRowsPerBlock}
-	if err != nil || stored.IsClosed { // The ledger deletes the rows of closed payouts in time.
-		return run, err
-	}
-	_, record, err := a.session.ReportPayout(ctx, stored.Name, run.List)
 	if err != nil {
 		return run, err
 	}
-	var previous, changed []records.Row // previous has the stored row for each of run.List.Rows.
+	record, err := a.session.Client.GetPayout(ctx, ledger.PayoutID(stored.LedgerID))
+	if err != nil {
+		return run, err
+	} else if !record.IsApproved() {
+		return run, fmt.Errorf("the ledger has no payout %q in %v", stored.Name, record.Block)
+	}
+	var changed []records.Row
+	checkedAt := record.Block.Time.Unix()
+	if record.Closed && len(record.ListApproved()) == 0 {
+		if changed = closeDeletedRows(stored, storedRows, record); stored.CheckedAt == 0 {
+			checkedAt = 0 // No page may say that the payout has no row for an account.
+		}
+	} else {
+		run.List.Rows, changed = a.compareRows(storedRows, fileRows, record)
+	}
+	if record.Closed {
+		run.List.Rows = nil
+	}
+	digest := record.GetDigest()
+	stored.IsClosed, stored.CheckedAt, stored.Digest = record.Closed, checkedAt, digest[:]
+	return run, a.store.Update(ctx, func(tx *records.Tx) error { return tx.SaveRows(stored, changed) })
+}
+
+// compareRows returns the rows of record, and the rows that differ from storedRows.
+func (a *attempt) compareRows(storedRows []records.Row, fileRows []payout.Row, record api.Payout) (approved []payout.Row, changed []records.Row) {
+	unknownReason := ledger.OutcomeUnknownAccount.String() + "; once it exists, a correction must add this row"
+	var previous []records.Row // It has the stored row for each of approved.
 	for old, row := range mergeRows(storedRows, fileRows, record) {
-		// A row of the latest file whose account does not exist gets its reason from ListOutcomes.
-		if record.GetRow(row.Recipient).Amount != 0 || row.Number != 0 && row.Recipient >= record.AccountCount && !record.Closed {
-			previous, run.List.Rows = append(previous, old), append(run.List.Rows, row)
-		} else if removed := (records.Row{Row: row, Status: records.StatusRemoved, Reason: "the latest approval does not have this row"}); removed != old {
+		if record.GetRow(row.Recipient).Amount != 0 {
+			previous, approved = append(previous, old), append(approved, row)
+			continue
+		}
+		removed := records.Row{Row: row, Status: records.StatusRemoved, Reason: "the latest approval does not have this row"}
+		if row.Number != 0 && (row.Recipient >= record.AccountCount || old.Reason == unknownReason) { // The ledger has left it out of the latest file.
+			removed.Reason = unknownReason
+		}
+		if removed != old {
 			changed = append(changed, removed)
 		}
 	}
-	for index, outcome := range a.session.ListOutcomes(record, run.List) {
-		if row := (records.Row{Row: run.List.Rows[index], Status: outcome.Status, Reason: outcome.Reason}); row != previous[index] {
+	for index, outcome := range a.session.ListOutcomes(record, &payout.List{Rows: approved}) {
+		if row := (records.Row{Row: approved[index], Status: outcome.Status, Reason: outcome.Reason}); row != previous[index] {
 			changed = append(changed, row)
 		}
 	}
-	stored.IsClosed, stored.CheckedAt = record.Closed, record.Block.Time.Unix()
-	return run, a.store.Update(ctx, func(tx *records.Tx) error { return tx.SaveRows(stored, changed) })
+	return approved, changed
+}
+
+// closeDeletedRows returns the changes to rows, the copy of a closed payout whose rows the ledger has deleted. Unless
+// they were read after the closure, their statuses are unknown.
+func closeDeletedRows(stored records.Payout, rows []records.Row, record api.Payout) []records.Row {
+	if stored.IsClosed && stored.Subtotals.Sum(payout.StatusPaid).Total == record.PaidTotal && stored.Subtotals.Sum(payout.StatusPayable).RowCount == 0 {
+		return nil
+	}
+	for index := range rows {
+		rows[index].Status, rows[index].Reason = payout.StatusUnconfirmed, "the ledger no longer lists the rows of this closed payout, so ask the auditor"
+		if record.PaidCount == 0 {
+			rows[index].Status, rows[index].Reason = payout.StatusUnpaid, ledger.OutcomePayoutClosed.String()
+		}
+	}
+	return rows
 }
 
 // mergeRows yields, for each account of its arguments in ascending order, the stored row, which may be zero, and the

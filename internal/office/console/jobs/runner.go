@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -23,6 +24,8 @@ const (
 	maxConcurrentJobs = 64
 	// attemptTimeout is the longest wait without progress before a job shows an error and starts again.
 	attemptTimeout = time.Minute
+	// maxUploadAttempts bounds the attempts of an upload that end the process, as a lack of memory does.
+	maxUploadAttempts = 3
 )
 
 // Config holds the network and the keys with which the console acts.
@@ -66,8 +69,8 @@ type Runner struct {
 	running map[int64]Progress // by job ID
 }
 
-// NewRunner returns a runner for store. It stops any interrupted unfreeze. Commands may have run meanwhile, so it queues
-// a check of the office's account and of each payout that has payable rows.
+// NewRunner returns a runner for store. Commands may have run meanwhile, so it queues
+// a JobCheckOffice, and a refresh of each payout that has payable rows.
 func NewRunner(ctx context.Context, config Config, store *records.Store) (*Runner, error) {
 	runner := &Runner{
 		Config: config, store: store, wakeups: make(chan struct{}, 1), copyTurn: make(chan struct{}, 1), running: make(map[int64]Progress),
@@ -80,8 +83,7 @@ func NewRunner(ctx context.Context, config Config, store *records.Store) (*Runne
 			}
 		}
 		_, officeError := tx.AddJob(records.OfficeSubject, records.JobCheckOffice, 0)
-		return errors.Join(err, officeError, tx.BindNetwork(config.Genesis.ID()),
-			tx.FailPendingJobs(records.JobUnfreeze, "the console stopped during the unfreeze, which may have executed"))
+		return errors.Join(err, officeError, tx.BindNetwork(config.Genesis.ID()))
 	})
 }
 
@@ -105,13 +107,16 @@ func (r *Runner) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	for {
+		var retryTimer <-chan time.Time
 		if err := r.startJobs(ctx, &group); err != nil && ctx.Err() == nil {
 			slog.Error("cannot list the pending jobs", "error", err)
+			retryTimer = time.After(r.Genesis.Parameters.BlockInterval)
 		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-r.wakeups:
+		case <-retryTimer:
 		}
 	}
 }
@@ -123,7 +128,7 @@ func (r *Runner) startJobs(ctx context.Context, group *sync.WaitGroup) error {
 	return r.store.View(ctx, func(tx *records.Tx) error {
 		runnable, err := tx.ListRunnableJobs()
 		for _, job := range runnable {
-			if _, isRunning := r.running[job.ID]; !isRunning && len(r.running) < maxConcurrentJobs {
+			if _, isRunning := r.running[job.ID]; !isRunning && (len(r.running) < maxConcurrentJobs || job.ChangesFreeze()) {
 				r.running[job.ID] = Progress{}
 				group.Go(func() { r.attemptJob(ctx, job) })
 			}
@@ -132,26 +137,47 @@ func (r *Runner) startJobs(ctx context.Context, group *sync.WaitGroup) error {
 	})
 }
 
+// isTransient reports whether a later attempt may succeed without any action of the job's user.
+func isTransient(err error) bool {
+	return records.IsStorageError(err) || errors.Is(err, api.ErrUnavailable) || errors.Is(err, api.ErrNotCurrent) ||
+		errors.Is(err, api.ErrOldFormat) || errors.Is(err, api.ErrIncomplete) || errors.Is(err, office.ErrUnconfirmed)
+}
+
+// waitForRetry reports whether a block interval has passed before the end of ctx.
+func (r *Runner) waitForRetry(ctx context.Context) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(r.Genesis.Parameters.BlockInterval):
+		return true
+	}
+}
+
+// storeResult repeats change until the storage accepts it, so that a full disk does not repeat the work that it records.
+func (r *Runner) storeResult(ctx context.Context, change func(*records.Tx) error) error {
+	for {
+		err := r.store.Update(ctx, change)
+		if !records.IsStorageError(err) || ctx.Err() != nil {
+			return err
+		}
+		if slog.Error("cannot store the result of a job", "error", err); !r.waitForRetry(ctx) {
+			return err
+		}
+	}
+}
+
 // attemptJob executes job once and records the result. A job that stays pending is held back for a block interval.
 func (r *Runner) attemptJob(ctx context.Context, job records.Job) {
 	state, message := records.JobDone, ""
-	if err := r.executeJob(ctx, job); err != nil {
+	if err := r.executeJob(ctx, job); isTransient(err) {
+		state, message = records.JobPending, describeError(err)
+	} else if err != nil {
 		state, message = records.JobFailed, describeError(err)
-		isTransient := errors.Is(err, api.ErrUnavailable) || errors.Is(err, api.ErrNotCurrent) || errors.Is(err, office.ErrUnconfirmed)
-		// An unfreeze that is signed again could lift a freeze which its user has not seen.
-		if isTransient && job.Kind != records.JobUnfreeze {
-			state = records.JobPending
-		}
 	}
-	err := r.store.Update(ctx, func(tx *records.Tx) error { return tx.SetJobState(job.ID, state, message) })
-	if err != nil && ctx.Err() == nil {
-		slog.Error("cannot store the result of a job", "job", job.ID, "error", err)
-	}
-	if err != nil || state == records.JobPending {
-		select {
-		case <-ctx.Done():
-		case <-time.After(r.Genesis.Parameters.BlockInterval):
-		}
+	if ctx.Err() != nil { // The console is stopping, and a stop does not count as a crash.
+		_ = r.store.Update(context.WithoutCancel(ctx), func(tx *records.Tx) error { return tx.SetJobState(job.ID, records.JobPending, job.Message) })
+	} else if err := r.storeResult(ctx, func(tx *records.Tx) error { return tx.SetJobState(job.ID, state, message) }); err != nil || state == records.JobPending {
+		r.waitForRetry(ctx)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -166,7 +192,25 @@ type attempt struct {
 	session *office.Office
 }
 
-func (r *Runner) executeJob(ctx context.Context, job records.Job) error {
+// countUploadAttempt refuses an upload during which the process has ended too often. The other jobs are never given
+// up, since their size is bounded by what the ledger or an upload has accepted.
+func (r *Runner) countUploadAttempt(ctx context.Context, id int64) error {
+	return r.store.Update(ctx, func(tx *records.Tx) error {
+		crashCount, err := tx.CountAttempt(id)
+		if crashCount >= maxUploadAttempts {
+			return fmt.Errorf("the console has ended %d times while it processed this file; if it lacked memory, split the file", crashCount)
+		}
+		return err
+	})
+}
+
+func (r *Runner) executeJob(ctx context.Context, job records.Job) (err error) {
+	defer func() {
+		if value := recover(); value != nil {
+			slog.Error("a job has panicked", "job", job.ID, "kind", job.Kind, "panic", value, "stack", string(debug.Stack()))
+			err = fmt.Errorf("internal error: %v", value)
+		}
+	}()
 	reportProgress := func(stage string, doneCount, totalCount int) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
@@ -175,12 +219,15 @@ func (r *Runner) executeJob(ctx context.Context, job records.Job) error {
 	key, execute := r.PayerKey, (*attempt).checkOffice
 	switch job.Kind {
 	case records.JobProcessUpload:
+		if err := r.countUploadAttempt(ctx, job.ID); err != nil {
+			return err
+		}
 		return r.ProcessUpload(ctx, job.TargetID, reportProgress)
 	case records.JobCheckOffice:
 	case records.JobCheckRequest:
 		execute = (*attempt).checkRequest
-	case records.JobSubmitRequest:
-		execute = (*attempt).submitRequest
+	case records.JobSubmitRequest, records.JobReadRequest:
+		execute = (*attempt).completeRequest
 	case records.JobRunPayout:
 		execute = (*attempt).runPayout
 	case records.JobCheckPayout, records.JobRefreshPayout:
@@ -217,7 +264,8 @@ func (r *Runner) connectOffice(ctx context.Context, key ed25519.PrivateKey) (*of
 	return &office.Office{Client: client, Key: key, Timeout: attemptTimeout}, nil
 }
 
-// checkOffice stores the balance of the payer key's account, which it opens if there is none.
+// checkOffice stores the balance of the payer key's account, which it opens if there is none. It then compares the
+// records with the ledger.
 func (a *attempt) checkOffice(ctx context.Context) error {
 	statement, err := a.session.Client.GetStatement(ctx, a.PayerKey, nil)
 	if errors.Is(err, api.ErrNoAccount) {
@@ -232,9 +280,16 @@ func (a *attempt) checkOffice(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return a.store.Update(ctx, func(tx *records.Tx) error {
+	err = a.store.Update(ctx, func(tx *records.Tx) error {
 		return tx.SetOffice(records.Office{Account: &statement.Number, Balance: statement.Balance, CheckedAt: now.Unix()})
 	})
+	if err == nil {
+		err = a.reconcileRequests(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return a.reconcilePayouts(ctx)
 }
 
 func (a *attempt) enrolPayer(ctx context.Context) error {

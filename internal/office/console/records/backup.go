@@ -11,7 +11,11 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
+	"time"
+
+	"github.com/gofrs/flock"
 
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
@@ -19,9 +23,55 @@ import (
 // A backup is a ZIP archive of the key file and of an encrypted snapshot of the database. The encryption does not
 // authenticate, so the archive's comment is the records key's signature of the snapshot's SHA-256.
 
+const (
+	backupLockName   = "backup.lock"
+	snapshotPrefix   = "backup-"
+	lockPollInterval = 100 * time.Millisecond
+)
+
+// CreateBackup writes a backup of the records in directory to the file at path. It does not migrate the records, since
+// a console of an earlier release may be serving them.
+func CreateBackup(ctx context.Context, directory, passphrase, path string) error {
+	key, err := readKey(filepath.Join(directory, keyFileName), passphrase)
+	if err != nil {
+		return err
+	}
+	store, err := openDatabase(directory, key)
+	if err != nil {
+		return err
+	}
+	return errors.Join(vfs.ReplaceFile(path, func(output io.Writer) error { return store.WriteBackup(ctx, output) }), store.database.Close())
+}
+
+// removeSnapshots deletes what killed backups have left. It requires the backup lock.
+func (s *Store) removeSnapshots() error {
+	entries, err := os.ReadDir(s.directory)
+	for _, entry := range entries {
+		number, hasPrefix := strings.CutPrefix(entry.Name(), snapshotPrefix)
+		if _, numberError := strconv.ParseUint(number, 10, 32); !hasPrefix || numberError != nil || !entry.IsDir() {
+			continue
+		}
+		// A directory that also has a key is somebody's copy of the records.
+		path := filepath.Join(s.directory, entry.Name())
+		if _, keyError := os.Lstat(filepath.Join(path, keyFileName)); errors.Is(keyError, os.ErrNotExist) {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(path, databaseFileName)), os.RemoveAll(filepath.Join(path, databaseFileName+"-journal")))
+			_ = os.Remove(path) // It stays if it holds anything else.
+		}
+	}
+	return err
+}
+
 // WriteBackup writes a backup to output. The records may be in use.
 func (s *Store) WriteBackup(ctx context.Context, output io.Writer) error {
-	temporaryDirectory, err := os.MkdirTemp(s.directory, "backup-")
+	lock := flock.New(filepath.Join(s.directory, backupLockName))
+	if _, err := lock.TryLockContext(ctx, lockPollInterval); err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err := s.removeSnapshots(); err != nil {
+		return err
+	}
+	temporaryDirectory, err := os.MkdirTemp(s.directory, snapshotPrefix)
 	if err != nil {
 		return err
 	}
@@ -31,8 +81,8 @@ func (s *Store) WriteBackup(ctx context.Context, output io.Writer) error {
 	if err != nil {
 		return err
 	}
-	if _, err := s.database.ExecContext(ctx, `VACUUM INTO ?`, uri+"&hexkey="+s.deriveDatabaseKey()); err != nil {
-		return errors.New(strings.ReplaceAll(err.Error(), s.deriveDatabaseKey(), "KEY")) // SQLite quotes the URI.
+	if _, err := s.database.ExecContext(ctx, `VACUUM INTO ?`, uri+"&hexkey="+deriveDatabaseKey(s.key)); err != nil {
+		return errors.New(strings.ReplaceAll(err.Error(), deriveDatabaseKey(s.key), "KEY")) // SQLite quotes the URI.
 	}
 	archive := zip.NewWriter(output)
 	_, keyError := addFile(archive, filepath.Join(s.directory, keyFileName))
@@ -85,7 +135,8 @@ func Restore(ctx context.Context, backupPath, directory, passphrase string) erro
 		return fmt.Errorf("%s is not a backup: %w", backupPath, err)
 	}
 	defer archive.Close()
-	temporaryDirectory, err := os.MkdirTemp(filepath.Dir(filepath.Clean(directory)), ".restore-")
+	directory = filepath.Clean(directory)
+	temporaryDirectory, err := os.MkdirTemp(filepath.Dir(directory), ".restore-")
 	if err != nil {
 		return err
 	}
@@ -102,7 +153,11 @@ func Restore(ctx context.Context, backupPath, directory, passphrase string) erro
 	if signature, err := hex.DecodeString(archive.Comment); err != nil || !ed25519.Verify(key.Public().(ed25519.PublicKey), digest, signature) {
 		return fmt.Errorf("%s was modified after it was written", backupPath)
 	}
-	store, err := openDatabase(temporaryDirectory, key)
+	// A snapshot is complete without a write-ahead log.
+	if err := vfs.CreateFile(filepath.Join(temporaryDirectory, databaseFileName+logSuffix), nil, 0o600); err != nil {
+		return err
+	}
+	store, err := openAndMigrate(ctx, temporaryDirectory, key)
 	if err != nil {
 		return err
 	}
@@ -112,7 +167,7 @@ func Restore(ctx context.Context, backupPath, directory, passphrase string) erro
 	if err = errors.Join(err, store.Close()); err != nil {
 		return err
 	}
-	return os.Rename(temporaryDirectory, directory)
+	return renameDurably(temporaryDirectory, directory)
 }
 
 // discardStaleState invalidates what may have changed between a backup and its restore:
@@ -128,7 +183,7 @@ func (t *Tx) discardStaleState() error {
 		UPDATE jobs SET state = 'failed', message = 'stopped by the restore of a backup' WHERE state = 'pending';
 		UPDATE requests SET state = 'withdrawn', message = 'stopped by the restore of a backup; it may have executed after that backup was made'
 			WHERE state IN ('draft', 'checking', 'waiting') AND first_approver = '';
-		UPDATE settlements SET exported_at = unixepoch() WHERE exported_by = ''
+		UPDATE settlements SET restored_at = unixepoch() WHERE id NOT IN (SELECT settlement_id FROM downloads)
 			AND id IN (SELECT settlement_id FROM requests WHERE state IN ('waiting', 'approved', 'executed'))`))
 	for _, record := range payouts {
 		if !record.IsClosed {

@@ -60,8 +60,8 @@ func TestNoFileHoldsPlainText(t *testing.T) {
 	t.Parallel()
 	store, _, backup := createBackup(t)
 	paths, err := os.ReadDir(store.directory)
-	if requireNoError(t, err); len(paths) != 4 {
-		t.Fatalf("the files are %v, expected the key, the database, its write-ahead log and that log's index", paths)
+	if requireNoError(t, err); len(paths) != 5 {
+		t.Fatalf("the files are %v, expected the key, the database, its write-ahead log, that log's index and the backup's lock", paths)
 	}
 	for _, entry := range paths {
 		data, err := os.ReadFile(filepath.Join(store.directory, entry.Name()))

@@ -21,18 +21,19 @@ type Household struct {
 	Reference, Name string
 	// Account is nil until the ledger has opened one.
 	Account *uint32
-	// FrozenBy is the role that had frozen the account at CheckedAt, or 0.
-	FrozenBy  ledger.RoleSet
-	CheckedAt int64
+	// FrozenBy is the role that had frozen the account in the block with CheckedHeight and the time CheckedAt, or 0.
+	FrozenBy      ledger.RoleSet
+	CheckedAt     int64
+	CheckedHeight uint64
 }
 
 const (
-	householdColumns = `id, reference, name, account, frozen_by, checked_at`
+	householdColumns = `id, reference, name, account, frozen_by, checked_at, checked_height`
 	selectHousehold  = `SELECT ` + householdColumns + ` FROM households `
 )
 
 func (h *Household) listFields() []any {
-	return []any{&h.ID, &h.Reference, &h.Name, &h.Account, &h.FrozenBy, &h.CheckedAt}
+	return []any{&h.ID, &h.Reference, &h.Name, &h.Account, &h.FrozenBy, &h.CheckedAt, &h.CheckedHeight}
 }
 
 func (h *Household) buildSearchText() string { return foldText(h.Reference + " " + h.Name) }
@@ -69,9 +70,11 @@ func (t *Tx) ListReferences() (map[uint32]string, error) {
 	return references, err
 }
 
-// SetFrozen stores the FrozenBy and CheckedAt of household.
-func (t *Tx) SetFrozen(household Household) error {
-	return t.execute(`UPDATE households SET frozen_by = ?, checked_at = ? WHERE id = ?`, household.FrozenBy, household.CheckedAt, household.ID)
+// SetFrozen stores the FrozenBy, CheckedAt and CheckedHeight of household. If the stored height is no longer
+// previousHeight, a concurrent job has stored its own reading, and the higher block counts.
+func (t *Tx) SetFrozen(household Household, previousHeight uint64) error {
+	return t.execute(`UPDATE households SET frozen_by = ?1, checked_at = ?2, checked_height = ?3 WHERE id = ?4 AND (checked_height = ?5 OR checked_height <= ?3)`,
+		household.FrozenBy, household.CheckedAt, household.CheckedHeight, household.ID, previousHeight)
 }
 
 // RenameHousehold stores the Reference and the Name of household.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 	"unicode/utf8"
 
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -13,7 +14,7 @@ import (
 	"github.com/bilvana/mixledger/internal/office/payout"
 )
 
-// StatusRemoved is the status of an unpaid row that a correction has taken out of its payout.
+// StatusRemoved is the status of an unpaid row that a correction has taken out of its payout, or that the ledger has left out.
 const StatusRemoved payout.Status = "removed"
 
 // Row is a row of a payout with its outcome. Number is 0 if the row was approved outside the console.
@@ -38,9 +39,11 @@ type Subtotal struct {
 type Subtotals []Subtotal
 
 // Scan implements sql.Scanner.
-func (s *Subtotals) Scan(value any) error {
+func (s *Subtotals) Scan(value any) error { return scanJSON(value, s) }
+
+func scanJSON(value, target any) error {
 	text, _ := value.(string)
-	return json.Unmarshal([]byte(text), s)
+	return json.Unmarshal([]byte(text), target)
 }
 
 // Sum adds up the subtotals of statuses, or if none is given of all rows that are not removed.
@@ -63,13 +66,15 @@ type Payout struct {
 	CheckedAt int64
 	// RequestState is that of the payout's latest request.
 	RequestState RequestState
+	// LedgerID is a ledger.PayoutID. Digest is that of the ledger's payout from which the rows were copied, or nil.
+	LedgerID, Digest []byte
 }
 
 const selectPayout = `SELECT id, name, is_closed, subtotals, checked_at,
-	coalesce((SELECT state FROM requests WHERE subject = '/payouts/' || payouts.id ORDER BY id DESC LIMIT 1), '') FROM payouts `
+	coalesce((SELECT state FROM requests WHERE subject = '/payouts/' || payouts.id ORDER BY id DESC LIMIT 1), ''), ledger_id, digest FROM payouts `
 
 func (p *Payout) listFields() []any {
-	return []any{&p.ID, &p.Name, &p.IsClosed, &p.Subtotals, &p.CheckedAt, &p.RequestState}
+	return []any{&p.ID, &p.Name, &p.IsClosed, &p.Subtotals, &p.CheckedAt, &p.RequestState, &p.LedgerID, &p.Digest}
 }
 
 // FindOrAddPayout returns the payout that the ledger knows by name, and adds it if it is new.
@@ -79,10 +84,15 @@ func (t *Tx) FindOrAddPayout(name string) (Payout, error) {
 	} else if len(name) > ledger.MaxPayoutNameSize || !utf8.ValidString(name) {
 		return Payout{}, fmt.Errorf("the payout's name must be at most %d bytes of UTF-8", ledger.MaxPayoutNameSize)
 	}
-	if err := t.execute(`INSERT OR IGNORE INTO payouts (name, ledger_id) VALUES (?, ?)`, name, identifier.DerivePayoutID(name).Append(nil)); err != nil {
+	if err := t.AddPayout(name, identifier.DerivePayoutID(name), time.Now()); err != nil {
 		return Payout{}, err
 	}
 	return t.FindPayout(name)
+}
+
+// AddPayout adds the payout with ledgerID, unless the records have it. creationTime orders the lists of payouts.
+func (t *Tx) AddPayout(name string, ledgerID ledger.PayoutID, creationTime time.Time) error {
+	return t.execute(`INSERT OR IGNORE INTO payouts (name, ledger_id, created_at) VALUES (?, ?, ?)`, name, ledgerID[:], creationTime.Unix())
 }
 
 // FindPayout returns the payout that the ledger knows by name.
@@ -97,7 +107,7 @@ func (t *Tx) GetPayout(id int64) (Payout, error) {
 
 // ListPayouts returns all payouts, latest first.
 func (t *Tx) ListPayouts() ([]Payout, error) {
-	return queryRows(t, (*Payout).listFields, selectPayout+`ORDER BY id DESC`)
+	return queryRows(t, (*Payout).listFields, selectPayout+`ORDER BY created_at DESC, id DESC`)
 }
 
 const selectRow = `SELECT account, amount, number, reference, status, reason FROM payout_rows `
@@ -123,12 +133,12 @@ func (t *Tx) GetRow(payoutID int64, account uint32) (Row, error) {
 	return queryRow(t, (*Row).listFields, selectRow+`WHERE payout_id = ? AND account = ?`, payoutID, account)
 }
 
-// SaveRows stores changed, which replace the rows of the same accounts, and the IsClosed and CheckedAt of record.
+// SaveRows stores changed, which replace the rows of the same accounts, and the IsClosed, CheckedAt and Digest of record.
 func (t *Tx) SaveRows(record Payout, changed []Row) error {
 	_, err := insertRows(t, `REPLACE INTO payout_rows`, changed, func(row Row) []any {
 		return []any{record.ID, int64(row.Recipient), int64(row.Amount), int64(row.Number), row.Reference, string(row.Status), row.Reason}
 	})
-	return errors.Join(err, t.execute(`UPDATE payouts SET is_closed = ?, checked_at = ? WHERE id = ?`, record.IsClosed, record.CheckedAt, record.ID),
+	return errors.Join(err, t.execute(`UPDATE payouts SET is_closed = ?, checked_at = ?, digest = ? WHERE id = ?`, record.IsClosed, record.CheckedAt, record.Digest, record.ID),
 		t.updateSubtotals(record.ID))
 }
 
@@ -151,12 +161,28 @@ type Entitlement struct {
 	PayoutID   int64
 	PayoutName string
 	CheckedAt  int64
+	// RequestState is empty unless no approval of the payout has executed.
+	RequestState RequestState
 }
 
-// ListEntitlements returns an element for each approved payout, latest first. Its Status is empty if account has no row.
+// ListEntitlements returns an element for each payout that has reached the approvers, latest first. Its Status is empty
+// if account has no approved row.
 func (t *Tx) ListEntitlements(account uint32) ([]Entitlement, error) {
 	return queryRows(t, func(e *Entitlement) []any {
-		return []any{&e.PayoutID, &e.PayoutName, &e.CheckedAt, &e.Amount, &e.Status, &e.Reason}
-	}, `SELECT id, name, checked_at, coalesce(amount, 0), coalesce(status, ''), coalesce(reason, '')
-		FROM payouts LEFT JOIN payout_rows ON payout_id = id AND account = ? WHERE checked_at != 0 ORDER BY id DESC`, account)
+		return []any{&e.PayoutID, &e.PayoutName, &e.CheckedAt, &e.Amount, &e.Status, &e.Reason, &e.RequestState}
+	}, `SELECT id, name, checked_at, coalesce(amount, 0), coalesce(status, ''), coalesce(reason, ''),
+		iif(checked_at != 0, '', (SELECT state FROM requests WHERE subject = '/payouts/' || payouts.id ORDER BY id DESC LIMIT 1)) AS request_state
+		FROM payouts LEFT JOIN payout_rows ON payout_id = id AND account = ?
+		WHERE request_state IN ('', 'waiting', 'approved', 'rejected', 'declined') ORDER BY created_at DESC, id DESC`, account)
+}
+
+// RefreshPayableRows queues a JobRefreshPayout for each payout that can still pay account. The row's Reason depends on a freeze.
+func (t *Tx) RefreshPayableRows(account uint32) error {
+	entitlements, err := t.ListEntitlements(account)
+	for _, entitlement := range entitlements {
+		if entitlement.Status == payout.StatusPayable || entitlement.Status == payout.StatusUnconfirmed {
+			err = errors.Join(err, t.AddRefreshJob(entitlement.PayoutID))
+		}
+	}
+	return err
 }

@@ -36,6 +36,9 @@ func (s RequestState) IsOpen() bool {
 	return slices.Contains([]RequestState{RequestDraft, RequestChecking, RequestWaiting, RequestApproved}, s)
 }
 
+// IsFinal reports whether the state is the ledger's result. Whoever holds both signatures can execute a request in any other.
+func (s RequestState) IsFinal() bool { return s == RequestExecuted || s == RequestRejected }
+
 // Request asks two approvers to sign an action.
 type Request struct {
 	ID, Time      int64

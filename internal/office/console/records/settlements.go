@@ -12,19 +12,41 @@ type Settlement struct {
 	ID           int64
 	Name         string
 	RequestState RequestState
-	// ExportedBy and ExportedAt describe the first download of the bank's file, if there was one. ExportedAt alone is
-	// the time of a restore, before which the file may have been downloaded.
-	ExportedBy string
-	ExportedAt int64
+	RequestID    int64
+	Downloads    Downloads
+	// RestoredAt, if not 0, is the time of a restore before which the bank's file may have been downloaded.
+	RestoredAt int64
 	// Claimed counts all rows, and Redeemed those that the ledger has confirmed.
 	Claimed, Redeemed Subtotal
 }
 
-const selectSettlement = `SELECT id, settlements.name, (SELECT state FROM requests WHERE subject = '/settlements/' || settlements.id), exported_by, exported_at,
-	count(*), sum(amount), sum(is_redeemed), sum(amount * is_redeemed) FROM settlements JOIN claims ON settlement_id = id `
+// Download is one that has given an approver the bank's file.
+type Download struct {
+	UserName string `json:"user_name"`
+	Time     int64  `json:"time"`
+}
+
+// Downloads holds those of one settlement, earliest first.
+type Downloads []Download
+
+// Scan implements sql.Scanner.
+func (d *Downloads) Scan(value any) error { return scanJSON(value, d) }
+
+const (
+	selectSettlement = `SELECT settlements.id, settlements.name, state, requests.id, restored_at,
+		(SELECT json_group_array(json_object('user_name', user_name, 'time', downloads.time) ORDER BY rowid) FROM downloads WHERE downloads.settlement_id = settlements.id),
+		count(*), sum(amount), sum(is_redeemed), sum(amount * is_redeemed)
+		FROM settlements JOIN requests ON subject = '/settlements/' || settlements.id JOIN claims ON claims.settlement_id = settlements.id `
+	groupSettlements = ` GROUP BY settlements.id ORDER BY settlements.id DESC`
+	// selectRedeemedIDs selects the settlements that have a redeemed row.
+	selectRedeemedIDs = `SELECT id FROM settlements WHERE EXISTS (SELECT 1 FROM claims WHERE settlement_id = id AND is_redeemed) `
+)
 
 func (s *Settlement) listFields() []any {
-	return []any{&s.ID, &s.Name, &s.RequestState, &s.ExportedBy, &s.ExportedAt, &s.Claimed.RowCount, &s.Claimed.Total, &s.Redeemed.RowCount, &s.Redeemed.Total}
+	return []any{
+		&s.ID, &s.Name, &s.RequestState, &s.RequestID, &s.RestoredAt, &s.Downloads,
+		&s.Claimed.RowCount, &s.Claimed.Total, &s.Redeemed.RowCount, &s.Redeemed.Total,
+	}
 }
 
 // Claim is one shop's row of a settlement.
@@ -52,12 +74,18 @@ func (t *Tx) AddSettlement(name string, claims []Claim) (int64, error) {
 
 // GetSettlement returns the settlement with id.
 func (t *Tx) GetSettlement(id int64) (Settlement, error) {
-	return queryRow(t, (*Settlement).listFields, selectSettlement+`WHERE id = ? GROUP BY id`, id)
+	return queryRow(t, (*Settlement).listFields, selectSettlement+`WHERE settlements.id = ?`+groupSettlements, id)
 }
 
-// ListSettlements returns the latest count settlements.
+// ListSettlements returns the latest count settlements, the latest count that have a redeemed row, and all that are
+// open or whose bank file nobody has downloaded. The latest comes first.
 func (t *Tx) ListSettlements(count int) ([]Settlement, error) {
-	return queryRows(t, (*Settlement).listFields, selectSettlement+`GROUP BY id ORDER BY id DESC LIMIT ?`, count)
+	return queryRows(t, (*Settlement).listFields, selectSettlement+`WHERE settlements.id IN (
+		SELECT * FROM (SELECT id FROM settlements ORDER BY id DESC LIMIT ?1)
+		UNION SELECT * FROM (`+selectRedeemedIDs+`ORDER BY id DESC LIMIT ?1)
+		UNION `+selectRedeemedIDs+`AND id NOT IN (SELECT settlement_id FROM downloads)
+		UNION SELECT settlement_id FROM requests WHERE state IN ('waiting', 'approved')
+	)`+groupSettlements, count)
 }
 
 // ListClaims returns the rows of the settlement with settlementID, by account.
@@ -92,7 +120,27 @@ func (t *Tx) SetClaimOutcomes(settlementID int64, outputs []ledger.Output, rejec
 	return err
 }
 
-// MarkExported records the first download of the bank's file of the settlement with id.
-func (t *Tx) MarkExported(id int64, userName string) error {
-	return t.execute(`UPDATE settlements SET exported_by = ?, exported_at = unixepoch() WHERE id = ? AND exported_by = ''`, userName, id)
+// AddDownload records that the user has received the bank's file of the settlement with id.
+func (t *Tx) AddDownload(id int64, userName string) error {
+	return t.execute(`INSERT INTO downloads (settlement_id, user_name) VALUES (?, ?)`, id, userName)
+}
+
+// MarkRestored sets the RestoredAt of the settlement with id.
+func (t *Tx) MarkRestored(id int64) error {
+	return t.execute(`UPDATE settlements SET restored_at = unixepoch() WHERE id = ?`, id)
+}
+
+// SetSettlementSalt records that the settlement with id has both signatures of the proposal with salt.
+func (t *Tx) SetSettlementSalt(id int64, salt [8]byte) error {
+	return t.execute(`UPDATE settlements SET salt = ? WHERE id = ?`, salt[:], id)
+}
+
+// ListSettlementSalts returns all that SetSettlementSalt has stored, in hexadecimal.
+func (t *Tx) ListSettlementSalts() ([]string, error) {
+	return queryRows(t, func(salt *string) []any { return []any{salt} }, `SELECT lower(hex(salt)) FROM settlements WHERE salt IS NOT NULL`)
+}
+
+// DeriveReferenceKey returns the office.Action.ReferenceKey of these records, and of every restore of them.
+func (s *Store) DeriveReferenceKey() []byte {
+	return deriveKey(s.key, "mixledger settlement references")
 }

@@ -24,15 +24,7 @@ func (t *Tx) StageRow(payoutID int64, reference string, amount uint64) (isChange
 		statement = `INSERT INTO staged_rows VALUES (?, ?, ?, ?) ON CONFLICT DO UPDATE SET amount = excluded.amount WHERE amount != excluded.amount`
 		arguments = append(arguments, amount, household.Reference)
 	}
-	prepared, err := t.prepare(statement)
-	if err != nil {
-		return false, err
-	}
-	result, err := prepared.Exec(arguments...)
-	if err != nil {
-		return false, err
-	}
-	rowCount, err := result.RowsAffected()
+	rowCount, err := t.changeRows(statement, arguments...)
 	return rowCount > 0, err
 }
 

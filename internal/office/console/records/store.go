@@ -5,40 +5,26 @@
 package records
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
-	"crypto/hkdf"
-	"crypto/sha256"
 	"database/sql"
-	_ "embed" // For schema.
+	"database/sql/driver"
 	"errors"
 	"fmt"
 	"io/fs"
-	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/ncruces/go-sqlite3"
-	"github.com/ncruces/go-sqlite3/driver"
-	_ "github.com/ncruces/go-sqlite3/vfs/adiantum" // Registers the encrypting VFS.
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/storage/keyfile"
 )
 
-const (
-	keyFileName      = "records.key"
-	databaseFileName = "records.db"
-	schemaVersion    = 1
-	maxConnections   = 8
-	// maxConnectionMemory holds three copies of the rows of the largest payout file. The library's 256 MiB do not, and it then panics.
-	maxConnectionMemory = 1 << 30
-)
-
-//go:embed schema.sql
-var schema string
+const keyFileName = "records.key"
 
 // ErrNotFound reports that no record has the given ID.
 var ErrNotFound = sql.ErrNoRows
@@ -51,6 +37,8 @@ type Store struct {
 	database  *sql.DB
 	directory string
 	key       ed25519.PrivateKey
+	// fileInfo identifies the database file that was opened.
+	fileInfo fs.FileInfo
 	// writeSemaphore admits one Update at a time, so that waiting ones hold none of the connections that a View needs.
 	writeSemaphore chan struct{}
 }
@@ -61,7 +49,7 @@ func Exists(directory string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// Open opens the records in directory, and creates them if there are none.
+// Open opens the records in directory, and creates them if there are none. It migrates those of an earlier release.
 func Open(directory, passphrase string) (*Store, error) {
 	keyPath := filepath.Join(directory, keyFileName)
 	if _, err := os.Lstat(keyPath); errors.Is(err, fs.ErrNotExist) && !Exists(directory) {
@@ -71,10 +59,24 @@ func Open(directory, passphrase string) (*Store, error) {
 		}
 	}
 	key, err := readKey(keyPath, passphrase)
+	if err == nil && !Exists(directory) {
+		err = createDatabase(filepath.Join(directory, databaseFileName), key)
+	}
 	if err != nil {
 		return nil, err
 	}
-	return openDatabase(directory, key)
+	return openAndMigrate(context.Background(), directory, key)
+}
+
+func openAndMigrate(ctx context.Context, directory string, key ed25519.PrivateKey) (*Store, error) {
+	store, err := openDatabase(directory, key)
+	if err != nil {
+		return nil, err
+	}
+	if err := store.migrateSchema(ctx); err != nil {
+		return nil, errors.Join(fmt.Errorf("migrate the records in %s: %w", directory, err), store.Close())
+	}
+	return store, nil
 }
 
 func readKey(path, passphrase string) (ed25519.PrivateKey, error) {
@@ -88,54 +90,22 @@ func readKey(path, passphrase string) (ed25519.PrivateKey, error) {
 	return file.Decrypt(passphrase)
 }
 
-func openDatabase(directory string, key ed25519.PrivateKey) (_ *Store, err error) {
-	store := &Store{directory: directory, key: key, writeSemaphore: make(chan struct{}, 1)}
-	uri, err := formatURI(filepath.Join(directory, databaseFileName))
-	if err != nil {
-		return nil, err
+// Close closes the database. It first empties the write-ahead log, unless another process uses that or the disk is full.
+func (s *Store) Close() error {
+	if s.checkFile() == nil {
+		_, _ = s.database.Exec(`PRAGMA busy_timeout = 0; PRAGMA wal_checkpoint(TRUNCATE)`)
 	}
-	store.database, err = driver.Open(uri, func(connection *sqlite3.Conn) error {
-		return connection.Exec(fmt.Sprintf(`PRAGMA hexkey = '%s'; PRAGMA page_size = 16384; PRAGMA journal_mode = wal; PRAGMA synchronous = full;
-			PRAGMA foreign_keys = on; PRAGMA temp_store = memory; PRAGMA cache_size = -32000`, store.deriveDatabaseKey()))
-	})
-	if err != nil {
-		return nil, err
-	}
-	store.database.SetMaxOpenConns(maxConnections)
-	store.database.SetMaxIdleConns(maxConnections)
-	err = store.Update(context.Background(), func(tx *Tx) error {
-		switch version, err := queryValue[int](tx, `PRAGMA user_version`); {
-		case err != nil || version == schemaVersion:
-			return err
-		case version != 0:
-			return fmt.Errorf("the schema version is %d, expected %d; use a later release", version, schemaVersion)
-		}
-		return tx.execute(schema)
-	})
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("open the records in %s: %w", directory, err), store.Close())
-	}
-	return store, nil
+	return s.database.Close()
 }
-
-// deriveDatabaseKey returns the key of the encrypting VFS in hexadecimal.
-func (s *Store) deriveDatabaseKey() string {
-	key, _ := hkdf.Key(sha256.New, s.key.Seed(), nil, "mixledger office records", 32) // The length is valid.
-	return fmt.Sprintf("%x", key)
-}
-
-func formatURI(path string) (string, error) {
-	path, err := filepath.Abs(path)
-	// The VFS takes the path as it is, so a Windows drive letter must not follow a slash.
-	return "file:" + url.PathEscape(path) + "?vfs=adiantum", err
-}
-
-// Close closes the database.
-func (s *Store) Close() error { return s.database.Close() }
 
 // Tx is a transaction. All reads and writes are its methods, so that a change, its job and its log entry are atomic.
+//
+// After an I/O error, a full disk or an interrupt, SQLite may have rolled the transaction back, and would commit each
+// further statement alone (sqlite.org/lang_transaction.html). So after such an error a Tx runs no statement, and does not commit.
 type Tx struct {
 	tx *sql.Tx
+	// failure is the first error after which the transaction may have ended.
+	failure error
 	// statements holds what prepare has compiled. They are closed with tx.
 	statements map[string]*sql.Stmt
 }
@@ -157,29 +127,85 @@ func (s *Store) View(ctx context.Context, read func(*Tx) error) error {
 }
 
 func (s *Store) runTransaction(ctx context.Context, options *sql.TxOptions, run func(*Tx) error) error {
-	tx, err := s.database.BeginTx(sqlite3.WithMaxMemory(ctx, maxConnectionMemory), options)
+	if err := s.checkFile(); err != nil {
+		return err
+	}
+	connection, err := s.database.Conn(ctx)
 	if err != nil {
 		return err
 	}
-	defer func() { _ = tx.Rollback() }() // It has no effect after Commit.
-	if err := run(&Tx{tx, make(map[string]*sql.Stmt)}); err != nil {
+	isReusable := false
+	defer func() {
+		if !isReusable { // It may still be in a transaction, or read-only.
+			_ = connection.Raw(func(any) error { return driver.ErrBadConn })
+		}
+		_ = connection.Close() // It fails only if the connection has been discarded.
+	}()
+	tx := &Tx{statements: make(map[string]*sql.Stmt)}
+	if tx.tx, err = connection.BeginTx(ctx, options); err != nil {
 		return err
 	}
-	return tx.Commit()
+	defer func() { isReusable = tx.tx.Rollback() == nil && tx.failure == nil || isReusable }()
+	if err := run(tx); err != nil || tx.failure != nil {
+		return cmp.Or(tx.failure, err)
+	}
+	if err := tx.tx.Commit(); err != nil {
+		if !options.ReadOnly && IsStorageError(err) {
+			// The write-ahead log may hold the whole transaction, which the next recovery would commit. Any write replaces it.
+			_, _ = connection.ExecContext(context.WithoutCancel(ctx), `PRAGMA application_id = 0`)
+		}
+		return err
+	}
+	isReusable = true
+	return s.checkFile()
 }
 
-func (t *Tx) execute(statement string, arguments ...any) error {
-	_, err := t.tx.Exec(statement, arguments...)
+// runStatement calls run, which executes SQL, unless the transaction has failed. All SQL of a Tx passes through it.
+func (t *Tx) runStatement(run func() error) error {
+	if t.failure != nil {
+		return t.failure
+	}
+	err := run()
+	if IsStorageError(err) && !errors.Is(err, sqlite3.CONSTRAINT) { // A violated constraint undoes only its statement.
+		t.failure = err
+	}
 	return err
 }
 
-// prepare compiles statement once for each transaction.
-func (t *Tx) prepare(statement string) (prepared *sql.Stmt, err error) {
-	if prepared = t.statements[statement]; prepared == nil {
-		prepared, err = t.tx.Prepare(statement)
-		t.statements[statement] = prepared
+func (t *Tx) execute(statement string, arguments ...any) error {
+	for _, argument := range arguments {
+		if value, _ := argument.([]byte); len(value) > maxValueSize {
+			return fmt.Errorf("the data takes %d bytes in the records, expected at most %d; split the file, or shorten its references", len(value), maxValueSize)
+		}
 	}
-	return prepared, err
+	return t.runStatement(func() error {
+		_, err := t.tx.Exec(statement, arguments...)
+		return err
+	})
+}
+
+// runPrepared is runStatement for statement, which it compiles once for each transaction.
+func (t *Tx) runPrepared(statement string, run func(*sql.Stmt) error) error {
+	return t.runStatement(func() (err error) {
+		if t.statements[statement] == nil {
+			if t.statements[statement], err = t.tx.Prepare(statement); err != nil {
+				return err
+			}
+		}
+		return run(t.statements[statement])
+	})
+}
+
+// changeRows executes statement, and returns the number of changed rows.
+func (t *Tx) changeRows(statement string, arguments ...any) (rowCount int64, err error) {
+	err = t.runPrepared(statement, func(prepared *sql.Stmt) error {
+		result, err := prepared.Exec(arguments...)
+		if err == nil {
+			rowCount, err = result.RowsAffected()
+		}
+		return err
+	})
+	return rowCount, err
 }
 
 // insertRows executes "insertion VALUES ..." for items, many in each statement, and returns the number of changed rows.
@@ -193,15 +219,10 @@ func insertRows[T any](t *Tx, insertion string, items []T, listValues func(T) []
 			values = append(values, listValues(item)...)
 		}
 		tuple := "(?" + strings.Repeat(",?", len(values)/len(batch)-1) + ")"
-		prepared, err := t.prepare(insertion + " VALUES " + tuple + strings.Repeat(","+tuple, len(batch)-1))
+		count, err := t.changeRows(insertion+" VALUES "+tuple+strings.Repeat(","+tuple, len(batch)-1), values...)
 		if err != nil {
 			return 0, err
 		}
-		result, err := prepared.Exec(values...)
-		if err != nil {
-			return 0, err
-		}
-		count, _ := result.RowsAffected() // SQLite's results have no errors.
 		rowCount += count
 	}
 	return rowCount, nil
@@ -209,12 +230,8 @@ func insertRows[T any](t *Tx, insertion string, items []T, listValues func(T) []
 
 // executeEach executes statement once for each of items, with the arguments that listArguments returns.
 func executeEach[T any](t *Tx, statement string, items []T, listArguments func(T) []any) error {
-	prepared, err := t.prepare(statement)
-	if err != nil {
-		return err
-	}
 	for _, item := range items {
-		if _, err := prepared.Exec(listArguments(item)...); err != nil {
+		if _, err := t.changeRows(statement, listArguments(item)...); err != nil {
 			return err
 		}
 	}
@@ -222,31 +239,30 @@ func executeEach[T any](t *Tx, statement string, items []T, listArguments func(T
 }
 
 // queryRows returns the result of query. listFields returns a pointer for each of its columns.
-func queryRows[T any](t *Tx, listFields func(*T) []any, query string, arguments ...any) ([]T, error) {
-	rows, err := t.tx.Query(query, arguments...)
-	if err != nil {
-		return nil, err
-	}
-	defer rows.Close()
-	var items []T
-	var item, zero T
-	fields := listFields(&item)
-	for rows.Next() {
-		item = zero
-		if err := rows.Scan(fields...); err != nil {
-			return nil, err
+func queryRows[T any](t *Tx, listFields func(*T) []any, query string, arguments ...any) (items []T, err error) {
+	err = t.runStatement(func() error {
+		rows, err := t.tx.Query(query, arguments...)
+		if err != nil {
+			return err
 		}
-		items = append(items, item)
-	}
-	return items, rows.Err()
+		defer rows.Close()
+		var item, zero T
+		fields := listFields(&item)
+		for rows.Next() {
+			item = zero
+			if err := rows.Scan(fields...); err != nil {
+				return err
+			}
+			items = append(items, item)
+		}
+		return rows.Err()
+	})
+	return items, err
 }
 
 // queryRow is queryRows for one row. It returns ErrNotFound if there is none.
 func queryRow[T any](t *Tx, listFields func(*T) []any, query string, arguments ...any) (item T, err error) {
-	prepared, err := t.prepare(query)
-	if err == nil {
-		err = prepared.QueryRow(arguments...).Scan(listFields(&item)...)
-	}
+	err = t.runPrepared(query, func(prepared *sql.Stmt) error { return prepared.QueryRow(arguments...).Scan(listFields(&item)...) })
 	return item, err
 }
 

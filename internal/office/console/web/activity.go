@@ -32,8 +32,21 @@ func getSubjectRole(subject records.Subject) records.Roles {
 
 func (c *call) canAct(subject records.Subject) bool { return c.user.Roles&getSubjectRole(subject) != 0 }
 
+// getShownJob is GetLatestJob, but the check of a household stays pending until the payouts have been read.
+func getShownJob(tx *records.Tx, subject records.Subject) (records.Job, error) {
+	job, err := tx.GetLatestJob(subject)
+	if err != nil || job.Kind != records.JobCheckHousehold || job.State != records.JobDone {
+		return job, err
+	}
+	isReading, err := tx.HasPendingJob("", records.JobCheckOffice, records.JobRefreshPayout)
+	if isReading {
+		job.State = records.JobPending
+	}
+	return job, err
+}
+
 func (c *call) getActivity(tx *records.Tx, subject records.Subject) (activity, error) {
-	job, jobError := tx.GetLatestJob(subject)
+	job, jobError := getShownJob(tx, subject)
 	requests, requestsError := tx.ListRequests(subject)
 	users, usersError := tx.ListUsers()
 	result := activity{Job: job, Requests: requests, CanAct: c.canAct(subject)}
@@ -76,7 +89,7 @@ func (c *call) showJob() error {
 	err := c.view(func(tx *records.Tx) (err error) {
 		if job, err = tx.GetJob(c.getID()); err == nil {
 			subject := job.Subject
-			job, err = tx.GetLatestJob(subject)
+			job, err = getShownJob(tx, subject)
 			job.Subject = subject // The job is zero if the subject has only finished refreshes.
 		}
 		return err
@@ -103,7 +116,7 @@ func (c *call) retryJob() error {
 		if latest, err := tx.GetLatestJob(job.Subject); err != nil || latest.ID != job.ID || job.State != records.JobFailed {
 			return job.ID, err
 		}
-		return job.ID, errors.Join(tx.SetJobState(job.ID, records.JobPending, ""), c.logEvent(tx, "retried "+string(job.Kind), string(job.Subject)))
+		return job.ID, errors.Join(tx.RetryJob(job.ID), c.logEvent(tx, "retried "+string(job.Kind), string(job.Subject)))
 	})
 }
 
@@ -140,11 +153,14 @@ func (c *call) withdrawRequest() error {
 		if job.State != records.JobPending && request.SettlementID == 0 {
 			withdrawable = append(withdrawable, records.RequestChecking, records.RequestApproved)
 		}
-		if err := errors.Join(err, request.RequireState(withdrawable...)); err != nil {
+		if err := errors.Join(err, request.RequireState(withdrawable...), checkNotRedeemed(tx, request)); err != nil {
 			return err
 		}
+		if request.State == records.RequestApproved { // If it has executed, the check corrects its state.
+			_, err = tx.AddJob(records.OfficeSubject, records.JobCheckOffice, 0)
+		}
 		request.State, request.Message = records.RequestWithdrawn, ""
-		return errors.Join(tx.UpdateRequest(request), c.logEvent(tx, "withdrew", request.Title))
+		return errors.Join(err, tx.UpdateRequest(request), tx.DismissFailedJobs(request), c.logEvent(tx, "withdrew", request.Title))
 	})
 	if err != nil {
 		return err

@@ -157,7 +157,7 @@ func (c *call) describePayout(tx *records.Tx, id int64) (apiPayout, error) {
 	switch {
 	case record.IsClosed:
 		result.State = "closed"
-	case record.CheckedAt == 0 || request.State.IsOpen():
+	case record.CheckedAt == 0 || request.State.IsOpen() && request.State != records.RequestDraft:
 		result.State = string(cmp.Or(request.State, records.RequestDraft))
 	case job.State == records.JobPending:
 		result.State = "busy"

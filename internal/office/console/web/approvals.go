@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"reflect"
+	"time"
 
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/office"
@@ -18,11 +19,13 @@ const maxReasonSize = 1000
 // addApprovalRoutes serves the calls that package approver defines, to the users who have an ApproverKey.
 func (s *Server) addApprovalRoutes(routes *http.ServeMux) {
 	for pattern, handle := range map[string]func(*call) (any, error){
-		"GET /approvals":               (*call).getInbox,
-		"GET /approvals/{id}":          (*call).getTask,
-		"POST /approvals/{id}":         (*call).addApproval,
-		"POST /approvals/{id}/decline": (*call).declineRequest,
-		"POST /approvals/{id}/bank":    (*call).exportSettlement,
+		"GET /approvals":                (*call).getInbox,
+		"GET /approvals/{id}":           (*call).getTask,
+		"POST /approvals/{id}":          (*call).addApproval,
+		"POST /approvals/{id}/decline":  (*call).declineRequest,
+		"POST /approvals/{id}/bank":     (*call).exportSettlement,
+		"POST /approvals/{id}/download": (*call).recordDownload,
+		"POST /approvals/settlements":   (*call).recoverSettlement,
 	} {
 		routes.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 			c := &call{Server: s, writer: writer, request: request}
@@ -64,28 +67,28 @@ func (c *call) getInbox() (any, error) {
 		if err == nil {
 			inbox.Settlements, err = listExportableSettlements(tx)
 		}
+		if err == nil {
+			inbox.SettlementSalts, err = tx.ListSettlementSalts()
+		}
 		return err
 	})
-}
-
-func (c *call) getWaitingRequest(tx *records.Tx) (records.Request, error) {
-	request, err := tx.GetRequest(c.getID())
-	if err != nil {
-		return request, err
-	}
-	return request, request.RequireState(records.RequestWaiting)
 }
 
 func (c *call) getTask() (any, error) {
 	task := new(approver.Task)
 	return task, c.view(func(tx *records.Tx) error {
-		request, err := c.getWaitingRequest(tx)
-		if task.Entry = newEntry(request); err != nil {
+		request, err := tx.GetRequest(c.getID())
+		if task.Entry, task.Status = newEntry(request), describeRequest(request); err != nil || !task.Status.IsWaiting {
 			return err
 		}
-		claims, err := tx.ListClaims(request.SettlementID)
-		if err != nil {
+		claims, claimsError := tx.ListClaims(request.SettlementID)
+		redemptions, redemptionsError := tx.ListShopRedemptions(request.SettlementID)
+		if err := errors.Join(claimsError, redemptionsError); err != nil {
 			return err
+		}
+		for _, redemption := range redemptions {
+			task.Warnings = append(task.Warnings, fmt.Sprintf("Account %s: %s was redeemed on %s, in no settlement of the records",
+				ledger.FormatAccount(redemption.Recipient), c.currency.FormatWithCode(redemption.Amount), time.Unix(redemption.Time, 0).Format(time.DateOnly)))
 		}
 		for _, claim := range claims {
 			if claim.Warning != "" {
@@ -102,7 +105,11 @@ func (c *call) getTask() (any, error) {
 				return err
 			}
 		}
-		return tx.ReadDocument(request.ID, records.DocumentAction, &task.Action)
+		err = tx.ReadDocument(request.ID, records.DocumentAction, &task.Action)
+		if request.SettlementID != 0 {
+			task.Action.ReferenceKey = c.store.DeriveReferenceKey()
+		}
+		return err
 	})
 }
 
@@ -131,9 +138,11 @@ func (c *call) addApproval() (any, error) {
 			return nil, fmt.Errorf("%w; open the request again", err)
 		}
 	}
-	return nil, c.update(func(tx *records.Tx) error {
+	var request records.Request
+	err = c.update(func(tx *records.Tx) (err error) {
 		var stored office.Proposal
-		if err := tx.ReadDocument(c.getID(), records.DocumentProposal, &stored); err != nil {
+		request, err = tx.GetRequest(c.getID())
+		if err := errors.Join(err, tx.ReadDocument(c.getID(), records.DocumentProposal, &stored)); err != nil {
 			return err
 		}
 		// Equal signatures imply equal contents, since UnpackProposal has verified both.
@@ -143,8 +152,7 @@ func (c *call) addApproval() (any, error) {
 		if isStored(earlierCount + 1) {
 			return nil
 		}
-		request, err := c.getWaitingRequest(tx)
-		if err != nil {
+		if err := request.RequireState(records.RequestWaiting); err != nil {
 			return err
 		} else if len(stored.Approvals) != earlierCount || !isStored(earlierCount) {
 			return fmt.Errorf("%s has signed first in the meantime; open the request again, to add the second signature", request.FirstApprover)
@@ -155,11 +163,18 @@ func (c *call) addApproval() (any, error) {
 		case request.FirstApprover == c.user.Name:
 			return errors.New("you have signed this request with another key; the two approvers must differ")
 		default:
-			request.SecondApprover, request.State = c.user.Name, records.RequestApproved
-			_, err = tx.AddJob(request.Subject, records.JobSubmitRequest, request.ID)
+			err = c.markApproved(tx, &request, proposal)
 		}
 		return errors.Join(err, tx.UpdateRequest(request), tx.WriteDocument(request.ID, records.DocumentProposal, proposal), c.logEvent(tx, "signed", request.Title))
 	})
+	return describeRequest(request), err
+}
+
+// markApproved makes the caller the second approver of request, which has proposal, and queues its submission.
+func (c *call) markApproved(tx *records.Tx, request *records.Request, proposal *office.Proposal) error {
+	request.SecondApprover, request.State, request.Message = c.user.Name, records.RequestApproved, ""
+	_, err := tx.AddJob(request.Subject, records.JobSubmitRequest, request.ID)
+	return errors.Join(err, tx.SetSettlementSalt(request.SettlementID, proposal.Salt))
 }
 
 func (c *call) declineRequest() (any, error) {
@@ -168,11 +183,14 @@ func (c *call) declineRequest() (any, error) {
 		return nil, fmt.Errorf("the reason must have at most %d bytes: %w", maxReasonSize, err)
 	}
 	return nil, c.update(func(tx *records.Tx) error {
-		request, err := c.getWaitingRequest(tx)
-		if err != nil {
+		message := fmt.Sprintf("%s: %s", c.user.Name, reason)
+		request, err := tx.GetRequest(c.getID())
+		if err != nil || request.State == records.RequestDeclined && request.Message == message {
+			return err
+		} else if err := errors.Join(request.RequireState(records.RequestWaiting), checkNotRedeemed(tx, request)); err != nil {
 			return err
 		}
-		request.State, request.Message = records.RequestDeclined, fmt.Sprintf("%s: %s", c.user.Name, reason)
+		request.State, request.Message = records.RequestDeclined, message
 		return errors.Join(tx.UpdateRequest(request), c.logEvent(tx, "declined", request.Title))
 	})
 }

@@ -59,10 +59,11 @@ func TestEachApproverSignsOnce(t *testing.T) {
 		s.requirePage("finance", "/funds", "approver-1 has signed", "in the inbox of approver-2 .")
 
 		second := s.reviewRequest(1)
-		for range 2 {
-			s.signReview(1, second).require(http.StatusOK, "both approvals")
+		for _, expected := range []string{"both approvals", "has executed"} {
+			s.signReview(1, second).require(http.StatusOK, expected)
 			s.waitForJobs()
 		}
+		s.callInbox(1, http.MethodGet, "/requests/1").require(http.StatusOK, "has executed. It was signed by approver-1 and approver-2").requireAbsent("Nothing was signed")
 		s.requirePage("finance", "/funds", "Available for payouts 5.00 XTS")
 	})
 }

@@ -58,6 +58,8 @@ type site struct {
 	stopRunner func()
 	// editTask, if set, makes the console faulty.
 	editTask func(*approver.Task)
+	// disk fails writes of the records on request.
+	disk *faultyDisk
 }
 
 func runSite(t *testing.T, accountCount int, test func(*testing.T, *site)) {
@@ -101,6 +103,7 @@ func (s *site) restoreBackup(path string) {
 
 func (s *site) openRecords(directory string) {
 	var err error
+	s.disk = attachFaultyDisk(s.t, directory)
 	s.store, err = records.Open(directory, passphrase)
 	requireNoError(s.t, err)
 	for _, name := range records.RoleNames {
@@ -131,16 +134,23 @@ func (s *site) startConsole() {
 		PayerKey: apitest.DeriveKey("payer"), RegistrarKey: apitest.DeriveKey("registrar"), Period: office.Period{Issuer: issuer},
 	}, s.store)
 	requireNoError(s.t, err)
+	s.server = NewServer(s.store, runner)
+	s.startRunner()
+}
+
+// startRunner follows stopRunner, without the checks of the console's start.
+func (s *site) startRunner() {
 	ctx, cancel := context.WithCancel(s.t.Context())
 	var group sync.WaitGroup
-	s.server, s.stopRunner = NewServer(s.store, runner), func() { cancel(); group.Wait() }
+	s.stopRunner = func() { cancel(); group.Wait() }
+	runner := s.server.runner
 	group.Go(func() { runner.Run(ctx) })
 }
 
 func (s *site) startInbox(keyName string) *approver.Server {
 	inbox, err := approver.NewServer(approver.Config{
 		Genesis: s.network.Genesis, APIAddresses: []string{"honest:1"}, Dial: s.network.Dial, Key: apitest.DeriveKey(keyName),
-		ConsoleURL: &url.URL{Scheme: "https", Host: "console.test"}, Transport: s,
+		ConsoleURL: &url.URL{Scheme: "https", Host: "console.test"}, Transport: s, SettlementDirectory: s.t.TempDir(),
 	})
 	requireNoError(s.t, err)
 	return inbox
@@ -159,7 +169,7 @@ func (s *site) RoundTrip(request *http.Request) (*http.Response, error) {
 func (s *site) waitForJobs() {
 	s.t.Helper()
 	var pending []records.Job
-	for range 30 {
+	for blockCount := 0; blockCount < 30+s.disk.getFailureCount(); blockCount++ {
 		synctest.Wait()
 		requireNoError(s.t, s.store.View(s.t.Context(), func(tx *records.Tx) (err error) {
 			pending, err = tx.ListRunnableJobs()
@@ -239,10 +249,22 @@ func (s *site) serveRequest(handler http.Handler, request *http.Request) respons
 	return response{s.t, recorder}
 }
 
+// repeatAfterDiskFailure calls send again, as a user would, while a write fails during a request that does not succeed.
+func (s *site) repeatAfterDiskFailure(send func() response) response {
+	for {
+		failureCount := s.disk.getFailureCount()
+		if result := send(); result.Code < http.StatusBadRequest || s.disk.getFailureCount() == failureCount {
+			return result
+		}
+	}
+}
+
 func (s *site) sendRequest(user, method, path string, fields ...string) response {
-	request := buildRequest(s.t, method, path, fields...)
-	request.AddCookie(&http.Cookie{Name: sessionCookie, Value: s.sessions[user]})
-	return s.serveRequest(s.server, request)
+	return s.repeatAfterDiskFailure(func() response {
+		request := buildRequest(s.t, method, path, fields...)
+		request.AddCookie(&http.Cookie{Name: sessionCookie, Value: s.sessions[user]})
+		return s.serveRequest(s.server, request)
+	})
 }
 
 func (s *site) requirePage(user, path string, expected ...string) response {
@@ -263,7 +285,9 @@ func (s *site) requireRefusal(expected, user, path string, fields ...string) res
 }
 
 func (s *site) callInbox(index int, method, path string, fields ...string) response {
-	return s.serveRequest(s.inboxes[index], buildRequest(s.t, method, s.inboxes[index].Root+path, fields...))
+	return s.repeatAfterDiskFailure(func() response {
+		return s.serveRequest(s.inboxes[index], buildRequest(s.t, method, s.inboxes[index].Root+path, fields...))
+	})
 }
 
 func (s *site) getWaitingID() int64 {
@@ -389,4 +413,19 @@ func (s *site) recordTraffic(traffic *bytes.Buffer) {
 	for _, addresses := range [][]string{s.server.runner.APIAddresses, s.inboxes[0].APIAddresses, s.inboxes[1].APIAddresses} {
 		addresses[0] = "faulty:1"
 	}
+}
+
+// connectOffice returns what a command with the key of role uses.
+func (s *site) connectOffice(role string) *office.Office {
+	return &office.Office{Client: s.network.Connect(role), Key: apitest.DeriveKey(role), Timeout: 5 * s.network.Genesis.Parameters.BlockInterval}
+}
+
+// executeByCommand has both approvers sign proposal, and submits it without the console.
+func (s *site) executeByCommand(proposal *office.Proposal) {
+	s.t.Helper()
+	for _, name := range []string{"approver-1", "approver-2"} {
+		requireNoError(s.t, proposal.Approve(s.network.Genesis, apitest.DeriveKey(name)))
+	}
+	result, err := s.connectOffice("payer").SubmitProposal(s.t.Context(), proposal)
+	requireNoError(s.t, errors.Join(append(result.Rejections, err)...))
 }

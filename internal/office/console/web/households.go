@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 
 	"github.com/bilvana/mixledger/internal/chain"
@@ -12,7 +13,6 @@ import (
 	"github.com/bilvana/mixledger/internal/office"
 	"github.com/bilvana/mixledger/internal/office/console/page"
 	"github.com/bilvana/mixledger/internal/office/console/records"
-	"github.com/bilvana/mixledger/internal/office/payout"
 )
 
 // A lookup is logged before its result is shown, so one that cannot be logged shows nothing.
@@ -96,41 +96,43 @@ func (c *call) renameHousehold() error {
 	return c.redirect(string(records.FormatHouseholdSubject(renamed.ID)))
 }
 
-// startHouseholdJob logs action, calls prepare if it is not nil, and adds a job of kind for the household in the path.
-func (c *call) startHouseholdJob(kind records.JobKind, action string, prepare func(*records.Tx, records.Household) error) error {
+// startHouseholdJob logs action, adds a job of kind for the household in the path, and passes its ID to prepare if that is not nil.
+func (c *call) startHouseholdJob(kind records.JobKind, action string, prepare func(*records.Tx, records.Household, int64) error) error {
 	return c.startJob(func(tx *records.Tx) (int64, error) {
 		household, err := tx.GetHousehold(c.getID())
 		if err == nil && household.Account == nil && kind != records.JobGrantHousehold {
 			err = errors.New("the household has no account yet")
 		}
-		if err == nil && prepare != nil {
-			err = prepare(tx, household)
-		}
 		if err != nil {
 			return 0, err
 		}
 		id, err := tx.AddJob(records.FormatHouseholdSubject(household.ID), kind, household.ID)
+		if err == nil && prepare != nil {
+			err = prepare(tx, household, id)
+		}
 		return id, errors.Join(err, c.logEvent(tx, action, formatHousehold(household)))
 	})
 }
 
-// checkHousehold reads whether the account is frozen, and each payout that lists it as not paid.
+// checkHousehold reads whether the account is frozen, and each payout that has changed.
 func (c *call) checkHousehold() error {
-	return c.startHouseholdJob(records.JobCheckHousehold, "checked", func(tx *records.Tx, household records.Household) error {
-		entitlements, err := tx.ListEntitlements(*household.Account)
-		for _, entitlement := range entitlements {
-			if err == nil && entitlement.Status != "" && entitlement.Status != payout.StatusPaid {
-				err = tx.AddRefreshJob(entitlement.PayoutID)
-			}
-		}
+	return c.startHouseholdJob(records.JobCheckHousehold, "checked", func(tx *records.Tx, _ records.Household, _ int64) error {
+		_, err := tx.AddJob(records.OfficeSubject, records.JobCheckOffice, 0)
 		return err
 	})
 }
 
 func (c *call) freezeHousehold() error { return c.startHouseholdJob(records.JobFreeze, "froze", nil) }
 
+// unfreezeHousehold lifts only the freezes up to the block that the form's page showed.
 func (c *call) unfreezeHousehold() error {
-	return c.startHouseholdJob(records.JobUnfreeze, "unfroze", nil)
+	return c.startHouseholdJob(records.JobUnfreeze, "unfroze", func(tx *records.Tx, household records.Household, jobID int64) error {
+		height := household.CheckedHeight
+		if shownHeight, err := strconv.ParseUint(c.getField("height"), 10, 64); err == nil {
+			height = min(height, shownHeight)
+		}
+		return tx.SetKnownHeight(jobID, height)
+	})
 }
 
 func (c *call) renewPhone() error {
@@ -138,7 +140,7 @@ func (c *call) renewPhone() error {
 	if err != nil {
 		return err
 	}
-	return c.startHouseholdJob(records.JobGrantHousehold, "renewed the phone of", func(tx *records.Tx, household records.Household) error {
+	return c.startHouseholdJob(records.JobGrantHousehold, "renewed the phone of", func(tx *records.Tx, household records.Household, _ int64) error {
 		return tx.RequestGrants(0, []records.Grant{records.NewGrant(household.ID, phone)})
 	})
 }
@@ -149,7 +151,7 @@ func (c *call) requestNewPhone() error {
 	if err != nil {
 		return err
 	}
-	return c.startHouseholdJob(records.JobFreeze, "froze", func(tx *records.Tx, household records.Household) error {
+	return c.startHouseholdJob(records.JobFreeze, "froze", func(tx *records.Tx, household records.Household, _ int64) error {
 		request := records.Request{Subject: records.FormatHouseholdSubject(household.ID), Title: "New phone for " + formatHousehold(household), HouseholdID: household.ID}
 		action := office.Action{Kind: ledger.KindReplaceKey, Account: *household.Account, Keys: []chain.Key{phone.AccountKey}}
 		return c.addRequest(tx, request, map[records.DocumentKind]any{records.DocumentAction: action, records.DocumentPhone: phone})

@@ -1,13 +1,15 @@
 package web
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/bilvana/mixledger/internal/crypto/token"
 	"github.com/bilvana/mixledger/internal/enrolment"
-	"github.com/bilvana/mixledger/internal/office"
 	"github.com/bilvana/mixledger/internal/office/api/apitest"
 	"github.com/bilvana/mixledger/internal/wallet/qr"
 )
@@ -100,8 +102,7 @@ func TestCheckShowsWhatHappenedOutsideTheConsole(t *testing.T) {
 	runSite(t, 1, func(t *testing.T, s *site) {
 		s.importHouseholds(1)
 		s.approveFirstPayout(10)
-		session := office.Office{Client: s.network.Connect("approver-1"), Key: apitest.DeriveKey("approver-1"), Timeout: 5 * s.network.Genesis.Parameters.BlockInterval}
-		_, err := session.SetFrozen(t.Context(), 0, true)
+		_, err := s.connectOffice("approver-1").SetFrozen(t.Context(), 0, true)
 		requireNoError(t, err)
 		s.submitForm("registrar", "/households/1/check")
 		s.requirePage("registrar", "/households/1", "Frozen by the approver", "recipient's account is frozen")
@@ -110,17 +111,86 @@ func TestCheckShowsWhatHappenedOutsideTheConsole(t *testing.T) {
 	})
 }
 
-func TestInterruptedFreezeResumesAndUnfreezeDoesNot(t *testing.T) {
+func TestInterruptedFreezeAndUnfreezeResume(t *testing.T) {
 	runSite(t, 1, func(_ *testing.T, s *site) {
 		s.importHouseholds(1)
-		for _, action := range []string{"freeze", "unfreeze"} {
+		for _, step := range [][2]string{{"freeze", "Frozen by the registrar"}, {"unfreeze", "Not frozen"}} {
 			s.stopRunner()
-			s.sendRequest("registrar", http.MethodPost, "/households/1/"+action).require(http.StatusSeeOther)
+			s.sendRequest("registrar", http.MethodPost, "/households/1/"+step[0]).require(http.StatusSeeOther)
 			s.startConsole()
 			s.waitForJobs()
-			s.requirePage("registrar", "/households/1", "Frozen by the registrar")
+			s.requirePage("registrar", "/households/1", step[1]).requireAbsent("did not complete")
 		}
-		s.requirePage("registrar", "/households/1", "stopped during the unfreeze")
+	})
+}
+
+// setFrozenByCommand freezes or unfreezes account 0 without the console.
+func (s *site) setFrozenByCommand(isFrozen bool) {
+	s.t.Helper()
+	result, err := s.connectOffice("registrar").SetFrozen(s.t.Context(), 0, isFrozen)
+	requireNoError(s.t, errors.Join(append(result.Rejections, err)...))
+}
+
+func TestUnfreezeLiftsOnlyTheFreezeThatItsPageShowed(t *testing.T) {
+	runSite(t, 1, func(_ *testing.T, s *site) {
+		s.importHouseholds(1)
+		s.submitForm("registrar", "/households/1/freeze")
+		findHeight := func() string { return s.requirePage("registrar", "/households/1").find(`name="height" value="(\d+)"`) }
+		s.stopRunner()
+		s.sendRequest("registrar", http.MethodPost, "/households/1/check").require(http.StatusSeeOther)
+		s.sendRequest("registrar", http.MethodPost, "/households/1/unfreeze", "height", findHeight()).require(http.StatusSeeOther)
+		s.setFrozenByCommand(true)
+		s.startConsole()
+		s.waitForJobs()
+		s.requirePage("registrar", "/households/1", "Frozen by the registrar", "has a later freeze")
+
+		shownHeight := findHeight()
+		s.setFrozenByCommand(true)
+		s.submitForm("registrar", "/households/1/check") // A colleague's check does not update the open page.
+		s.submitForm("registrar", "/households/1/unfreeze", "height", shownHeight)
+		s.submitForm("registrar", s.requirePage("registrar", "/households/1", "Frozen by the registrar").find(`action="(/jobs/\d+/retry)"`))
+		s.requirePage("registrar", "/households/1", "Frozen by the registrar")
+		s.submitForm("registrar", "/households/1/unfreeze", "height", findHeight())
+		s.requirePage("registrar", "/households/1", "Not frozen")
+	})
+}
+
+func TestResumedFreezeDoesNotUndoALaterUnfreeze(t *testing.T) {
+	runSite(t, 1, func(_ *testing.T, s *site) {
+		s.importHouseholds(1)
+		s.sendRequest("registrar", http.MethodPost, "/households/1/freeze").require(http.StatusSeeOther)
+		synctest.Wait()
+		s.stopRunner()
+		s.network.AdvanceBlocks(1)
+		s.setFrozenByCommand(false)
+		s.startConsole()
+		s.waitForJobs()
+		s.requirePage("registrar", "/households/1", "Not frozen")
+	})
+}
+
+func TestFreezeDoesNotWaitForACheck(t *testing.T) {
+	runSite(t, 1, func(t *testing.T, s *site) {
+		s.importHouseholds(1)
+		for _, action := range []string{"check", "check", "freeze"} {
+			s.sendRequest("registrar", http.MethodPost, "/households/1/"+action).require(http.StatusSeeOther)
+		}
+		s.network.AdvanceBlocks(1)
+		if account, _ := s.network.State.GetAccount(0); !account.Frozen {
+			t.Error("the account is not frozen after one block")
+		}
+	})
+}
+
+func TestRequestOfAnEarlierPeriodGetsNoGrant(t *testing.T) {
+	runSite(t, 1, func(t *testing.T, s *site) {
+		s.importHouseholds(1)
+		s.submitForm("registrar", "/households/1/replace", "code", s.buildPhoneCode("new phone"))
+		issuer, err := token.NewIssuer(apitest.DeriveKey("token-authority"), time.Now().AddDate(2, 0, 0))
+		requireNoError(t, err)
+		s.server.runner.Period.Issuer = issuer
+		s.approveRequest()
+		s.requirePage("registrar", "/households/1", "the token period has changed").requireAbsent("GRANT1")
 	})
 }
 

@@ -122,6 +122,8 @@ func (c *call) checkPayout() error {
 	return c.startJob(func(tx *records.Tx) (int64, error) {
 		if _, err := tx.GetPayout(c.getID()); err != nil {
 			return 0, err
+		} else if _, err := tx.AddJob(records.OfficeSubject, records.JobCheckOffice, 0); err != nil {
+			return 0, err
 		}
 		return tx.AddJob(records.FormatPayoutSubject(c.getID()), records.JobCheckPayout, c.getID())
 	})

@@ -71,3 +71,51 @@ func TestRestoreDoesNotClaimThatTheBankLacksAFile(t *testing.T) {
 		s.requirePage("finance", "/settlements/1", "The bank may have this file already")
 	})
 }
+
+func TestLedgerRejectsAReferenceThatTheRestoredRecordsLack(t *testing.T) {
+	runSite(t, 1, func(_ *testing.T, s *site) {
+		backup := s.writeBackup()
+		s.settleShop("100008,10,INV-1,Bakery,00111\n", "10")
+		s.restoreBackup(backup)
+		s.requirePage("finance", "/settlements", "in none of these settlements", "100008 10.00 XTS")
+		form := buildSettlement("100008,11,inv\u20131,Bakery,00111\n", "1", "11")
+		s.submitForm("finance", "/settlements", form...)
+		s.reviewRequest(0, form[4:]...).require(http.StatusOK, "10.00 XTS was redeemed")
+		s.approveRequest(form[4:]...)
+		s.requirePage("finance", "/settlements/1", "reference was settled before")
+		s.requirePaid(-10)
+	})
+}
+
+func TestLostSecondSignatureOfASettlementCanBeRepeated(t *testing.T) {
+	runSite(t, 1, func(_ *testing.T, s *site) {
+		form := buildSettlement("100008,10,INV-1,Bakery,00111\n", "1", "10")
+		s.submitForm("finance", "/settlements", form...)
+		s.signReview(0, s.reviewRequest(0, form[4:]...))
+		backup := s.writeBackup()
+		s.signReview(1, s.reviewRequest(1, form[4:]...))
+		s.waitForJobs()
+		s.restoreBackup(backup)
+		s.inboxes[1] = s.startInbox("approver-2") // It has no copy.
+		s.requirePage("finance", "/settlements/1", "lacks its second signature", "for the bank to pay 10.00 XTS")
+		s.requireRefusal("the bank must pay", "finance", "/requests/1/withdraw")
+		s.signReview(1, s.reviewRequest(1, form[4:]...).require(http.StatusOK, "has executed already"))
+		s.waitForJobs()
+		s.requireBankFilesMatch()
+		s.requirePaid(-10)
+	})
+}
+
+func TestInboxDoesNotReturnASettlementThatNeverExecuted(t *testing.T) {
+	runSite(t, 1, func(_ *testing.T, s *site) {
+		form := buildSettlement("100008,10,INV-1,Bakery,00111\n", "1", "10")
+		s.submitForm("finance", "/settlements", form...)
+		s.signReview(0, s.reviewRequest(0, form[4:]...))
+		shown := s.reviewRequest(1, form[4:]...)
+		s.submitForm("finance", "/requests/1/withdraw")
+		s.signReview(1, shown).require(http.StatusUnprocessableEntity, "withdrawn")
+		s.callInbox(1, http.MethodGet, "/").require(http.StatusOK)
+		s.waitForJobs()
+		s.requirePaid(0)
+	})
+}

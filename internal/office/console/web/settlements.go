@@ -8,7 +8,6 @@ import (
 
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/office"
-	"github.com/bilvana/mixledger/internal/office/console/approver"
 	"github.com/bilvana/mixledger/internal/office/console/page"
 	"github.com/bilvana/mixledger/internal/office/console/records"
 	"github.com/bilvana/mixledger/internal/office/payout"
@@ -22,6 +21,9 @@ func (c *call) showSettlements() error { return c.renderSettlements(page.Data{})
 func (c *call) renderSettlements(data page.Data) error {
 	return c.view(func(tx *records.Tx) (err error) {
 		if data["Settlements"], err = tx.ListSettlements(maxListedRows); err != nil {
+			return err
+		}
+		if data["Redemptions"], err = tx.ListUnknownRedemptions(maxListedRows); err != nil {
 			return err
 		}
 		data["Title"] = "Settlements"
@@ -78,8 +80,9 @@ func compareClaims(tx *records.Tx, claims []records.Claim, numbers map[uint32]in
 		} else if earlier[paidIndex].BankAccount != claim.BankAccount {
 			claim.Warning = fmt.Sprintf("the bank account changes from %s to %s", earlier[paidIndex].BankAccount, claim.BankAccount)
 		}
+		reference := office.NormalizeClaimReference(claim.Reference)
 		for _, other := range earlier {
-			if payout.NormalizeReference(other.Reference) == payout.NormalizeReference(claim.Reference) {
+			if office.NormalizeClaimReference(other.Reference) == reference {
 				repeats.Problems = append(repeats.Problems, payout.Problem{
 					Row: numbers[claim.Recipient], Message: fmt.Sprintf("the settlement %q has this shop's reference %s already", other.SettlementName, claim.Reference),
 				})
@@ -104,7 +107,7 @@ func (c *call) uploadSettlement() error {
 			}
 			id, err := tx.AddSettlement(name, claims)
 			subject = records.FormatSettlementSubject(id)
-			request := records.Request{Subject: subject, Title: "Settlement " + name, SettlementID: id}
+			request := records.Request{Subject: subject, Title: settlementTitlePrefix + name, SettlementID: id}
 			return cmp.Or(err, c.addRequest(tx, request, map[records.DocumentKind]any{records.DocumentAction: buildRedemption(claims)}))
 		})
 	}
@@ -123,7 +126,7 @@ func showSettlement(name string) func(*call) error {
 			settlement, settlementError := tx.GetSettlement(c.getID())
 			claims, claimsError := tx.ListClaims(settlement.ID)
 			err := errors.Join(settlementError, claimsError, c.logEvent(tx, "opened", "settlement "+settlement.Name))
-			if err == nil && settlement.Redeemed.RowCount > 0 {
+			if err == nil && settlement.Redeemed.RowCount > 0 && (settlement.RequestState != records.RequestWaiting || name == "statements") {
 				err = c.verifyClaims(tx, settlement.ID, claims)
 			}
 			if err != nil {
@@ -146,6 +149,9 @@ func (c *call) verifyClaims(tx *records.Tx, id int64, claims []records.Claim) er
 	if err != nil || len(requests) == 0 {
 		return cmp.Or(err, records.ErrNotFound)
 	}
+	if requests[0].State == records.RequestWaiting {
+		return errLostSignature
+	}
 	proposal := new(office.Proposal)
 	if err := tx.ReadDocument(requests[0].ID, records.DocumentProposal, proposal); err != nil {
 		return err
@@ -166,37 +172,4 @@ func buildRedemption(claims []records.Claim) office.Action {
 		action.Outputs, action.Payees = append(action.Outputs, claim.Output), append(action.Payees, claim.Payee)
 	}
 	return action
-}
-
-// exportSettlement returns the packed proposal from which an approver's computer builds the bank file, and records the download.
-func (c *call) exportSettlement() (any, error) {
-	var encoded []byte
-	err := c.update(func(tx *records.Tx) error {
-		request, err := tx.GetRequest(c.getID())
-		if err != nil || request.SettlementID == 0 {
-			return cmp.Or(err, records.ErrNotFound)
-		} else if request.State != records.RequestExecuted {
-			return errors.New("the ledger has not executed this settlement, so the bank has nothing to pay")
-		}
-		encoded, err = tx.GetDocument(request.ID, records.DocumentProposal)
-		return errors.Join(err, tx.MarkExported(request.SettlementID, c.user.Name), c.logEvent(tx, "downloaded the bank's file of", request.Title))
-	})
-	return encoded, err
-}
-
-// listExportableSettlements returns approver.Inbox.Settlements.
-func listExportableSettlements(tx *records.Tx) (entries []approver.Settlement, _ error) {
-	settlements, err := tx.ListSettlements(maxListedRows)
-	if err != nil {
-		return nil, err
-	}
-	for _, settlement := range settlements {
-		requests, err := tx.ListRequests(records.FormatSettlementSubject(settlement.ID))
-		if err != nil {
-			return nil, err
-		} else if settlement.Redeemed.RowCount > 0 {
-			entries = append(entries, approver.Settlement{Entry: newEntry(requests[0]), ExportedBy: settlement.ExportedBy, ExportedAt: settlement.ExportedAt})
-		}
-	}
-	return entries, nil
 }

@@ -115,14 +115,15 @@ func TestBankPaysOnlyWhatWasRedeemedAndOnlyOnce(t *testing.T) {
 		s.requirePage("auditor", "/settlements/1", "approver-1 downloaded the bank's file", "Rejected insufficient funds")
 		s.requirePage("finance", "/settlements/1/statements", "Statement for Bakery", "to be paid to the bank account 00111", "Neither removed")
 
-		// Only the rejected row may come again under its reference. Under a new one, the ledger rejects an equal row.
+		// Only the rejected row may come again under its reference. An equal amount under a new one is another claim.
 		s.requireRefusal("row 3: the settlement", "finance", "/settlements", first...).requireAbsent("INV-2")
 		second := buildSettlement("100008,10,INV-4,Bakery,00999\n100105,20,INV-2,Grocer,00222\n", "2", "30")
 		s.submitForm("finance", "/settlements", second...)
 		s.reviewRequest(0, second[4:]...).require(http.StatusOK, "Account 100008: the bank account changes from 00111 to 00999")
 		s.approveRequest(second[4:]...)
-		s.requirePaid(-10, -20, -30)
-		s.downloadBankFile(2).require(http.StatusOK, "Grocer").requireAbsent("Bakery")
+		s.requirePaid(-20, -20, -30)
+		s.downloadBankFile(2).require(http.StatusOK, "Grocer", "Bakery,00999,10.00")
+		s.requireRefusal("already", "finance", "/settlements", buildSettlement("100008,11,inv 04,Bakery,00999\n", "1", "11")...)
 	})
 }
 
@@ -166,10 +167,9 @@ func TestBankPaysWhatWasRedeemedBeforeAnApproverWasRevoked(t *testing.T) {
 		// The first row executes, as if the second had not fitted its block.
 		var proposal office.Proposal
 		s.update(func(tx *records.Tx) error { return tx.ReadDocument(1, records.DocumentProposal, &proposal) })
-		s.network.Execute(ledger.UnsignedTransaction{
-			Kind: proposal.Kind, Salt: proposal.Salt, Outputs: proposal.Outputs[:1],
-			ExpirySlot: proposal.ExpirySlot, RepeatSlot: proposal.RepeatSlot, KnownHeight: proposal.KnownHeight,
-		}, "approver-1", "approver-2")
+		firstRow := office.Proposal{Format: proposal.Format, ChainID: proposal.ChainID, Salt: proposal.Salt, ExpirySlot: proposal.ExpirySlot, Action: proposal.Action}
+		firstRow.Outputs, firstRow.Payees = proposal.Outputs[:1], proposal.Payees[:1]
+		s.executeByCommand(&firstRow)
 		replacement := office.NewRolesAction(ledger.RoleApprover, []chain.Key{apitest.DerivePublicKey("approver-2")}, []chain.Key{apitest.DerivePublicKey("approver-3")})
 		s.network.Execute(ledger.UnsignedTransaction{
 			Kind: replacement.Kind, RoleChanges: replacement.RoleChanges, ExpirySlot: proposal.ExpirySlot, KnownHeight: proposal.KnownHeight,
@@ -180,5 +180,58 @@ func TestBankPaysWhatWasRedeemedBeforeAnApproverWasRevoked(t *testing.T) {
 		s.downloadBankFile(1).require(http.StatusOK, "Bakery").requireAbsent("Grocer")
 		s.requirePage("finance", "/settlements/1", "Rejected an approver's key was revoked")
 		s.submitForm("finance", "/settlements", buildSettlement("100105,20,INV-2,Grocer,00222\n", "1", "20")...)
+	})
+}
+
+func (s *site) settleShop(rows, total string) {
+	s.t.Helper()
+	form := buildSettlement(rows, "1", total)
+	s.submitForm("finance", "/settlements", form...)
+	s.approveRequest(form[4:]...)
+}
+
+func TestEachDownloadThatSucceededIsRecorded(t *testing.T) {
+	runSite(t, 1, func(_ *testing.T, s *site) {
+		s.settleShop("100008,10,INV-1,Bakery,00111\n", "10")
+		s.inboxes[0].APIAddresses = []string{"absent:1"}
+		s.downloadBankFile(1).require(http.StatusUnprocessableEntity, "No file for the bank")
+		s.requirePage("finance", "/settlements", "Not downloaded")
+		s.inboxes[0].APIAddresses = []string{"honest:1"}
+		download := func(index int, shownCount string) response {
+			return s.callInbox(index, http.MethodPost, "/requests/1/bank", "downloads", shownCount)
+		}
+		for range 2 { // A double click.
+			download(1, "0").require(http.StatusOK)
+		}
+		download(0, "0").require(http.StatusUnprocessableEntity, "approver-2 has downloaded this file meanwhile")
+		download(0, s.callInbox(0, http.MethodGet, "/").find(`name="downloads" value="(\d+)"`)).require(http.StatusOK)
+		s.requirePage("finance", "/settlements/1", "approver-1 downloaded", "approver-2 downloaded")
+	})
+}
+
+func TestBankFilesHaveTheirOwnNamesAndStayListed(t *testing.T) {
+	runSite(t, 1, func(t *testing.T, s *site) {
+		upload := func(number int) {
+			s.submitForm("finance", "/settlements", buildSettlement(fmt.Sprint("100008,1,INV-", number, ",Bakery,00111\n"), "1", "1")...)
+		}
+		for number := 1; number <= 2; number++ { // No block lies between the reviews.
+			upload(number)
+		}
+		for index := range s.inboxes {
+			for _, path := range []string{"/requests/1", "/requests/2"} {
+				s.signReview(index, s.callInbox(index, http.MethodPost, path, "rows", "1", "total", "1 XTS"))
+			}
+		}
+		s.waitForJobs()
+		for number := 3; number <= 2+maxListedRows; number++ {
+			upload(number)
+			s.submitForm("finance", fmt.Sprint("/requests/", number, "/withdraw"))
+		}
+		s.requirePage("finance", "/settlements", "Not downloaded")
+		s.requireBankFilesMatch()
+		s.requirePaid(-2)
+		if name := s.downloadBankFile(1).Header().Get("Content-Disposition"); name == s.downloadBankFile(2).Header().Get("Content-Disposition") {
+			t.Errorf("both files have %s", name)
+		}
 	})
 }

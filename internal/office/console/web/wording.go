@@ -1,6 +1,10 @@
 package web
 
 import (
+	"cmp"
+	"strings"
+
+	"github.com/bilvana/mixledger/internal/office/console/approver"
 	"github.com/bilvana/mixledger/internal/office/console/records"
 	"github.com/bilvana/mixledger/internal/office/payout"
 )
@@ -52,4 +56,21 @@ func describeJob(kind records.JobKind) string {
 		return "Unfreezing the account"
 	}
 	return "Reading the ledger"
+}
+
+// describeRequest returns what an approver reads about the state of request.
+func describeRequest(request records.Request) approver.Status {
+	text := map[records.RequestState]string{
+		records.RequestWaiting:   "The request now waits for a second approver.",
+		records.RequestApproved:  "The request has both approvals, and has not executed yet.",
+		records.RequestExecuted:  "The request has executed.",
+		records.RequestRejected:  "The ledger has rejected the request.",
+		records.RequestDeclined:  "The request was declined.",
+		records.RequestWithdrawn: "The request was withdrawn.",
+	}[request.State]
+	if signers := strings.TrimSuffix(request.FirstApprover+" and "+request.SecondApprover, " and "); signers != "" {
+		text += " It was signed by " + signers + "."
+	}
+	text = cmp.Or(text, "The request has not been sent to the approvers.") + " " + request.Message
+	return approver.Status{IsWaiting: request.State == records.RequestWaiting, Text: strings.TrimSpace(text)}
 }
