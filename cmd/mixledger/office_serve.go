@@ -144,5 +144,10 @@ func (c *officeRestoreCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return records.Restore(ctx, c.File, c.Records, passphrase)
+	if err := records.Restore(ctx, c.File, c.Records, passphrase); err != nil {
+		return err
+	}
+	fmt.Fprintln(standardOutput, "Restored. No password or API key is valid, since any may have been revoked after the backup.\n"+
+		"Start the console with --administrator NAME, and admit each user again on the page Staff.")
+	return nil
 }

@@ -68,6 +68,9 @@ func ParseRequests(data []byte, encodingName string, issuer *token.Issuer) (*Req
 		if err != nil {
 			return nil, err
 		}
+		if err := row.CheckCancellation(); err != nil && len(rowCodes) > 0 {
+			return nil, fmt.Errorf("line %d: %w", row.Number, err)
+		}
 		if encodingError == nil && slices.ContainsFunc(row.Cells, func(cell sheet.Cell) bool { return cell.IsWindows1252 }) {
 			encodingError = fmt.Errorf("line %d is not UTF-8; save the file as CSV UTF-8 or XLSX, or pass --encoding, such as windows-1252 or windows-1256", row.Number)
 		}
@@ -215,11 +218,10 @@ func (f *RequestFile) refuseSharedPhones() {
 // RefuseRepeatedReferences refuses every line of a household that occurs with two phones, since either may be the
 // wrong one. A household is a value in a column that payout.IsReferenceHeader accepts, or else all labels of a line.
 func (f *RequestFile) RefuseRepeatedReferences() {
-	headerIndex := f.findHeader()
-	if !f.hasLabels || headerIndex < 0 {
-		return
+	column := -1
+	if headerIndex := f.findHeader(); headerIndex >= 0 {
+		column = slices.IndexFunc(f.labels[headerIndex], payout.IsReferenceHeader)
 	}
-	column := slices.IndexFunc(f.labels[headerIndex], payout.IsReferenceHeader)
 	households := make(map[string][]*Applicant)
 	for index := range f.Applicants {
 		applicant := &f.Applicants[index]

@@ -202,7 +202,9 @@ func TestHouseholdWithTwoPhonesIsRefusedWithBothLines(t *testing.T) {
 		"name,village,code\nAmal,North,@0\nOmar,North,@1\nAmal,South,@2": 0,
 		"household,code\nHH-1,@0\nHH-2,@1\nHH-1,@0":                      0,
 		"household,code\n,@0\nHH-2,@1\n,@2":                              0,
-		"code\n@0\n@1\n@2":                                               0,
+		"\nH-1,Amal,@0\nH-2,Omar,@1\nH-1,Amal,@2":                        2,
+		"@0\n@1\n@2":       0,
+		"code\n@0\n@1\n@2": 0,
 	} {
 		file, err := ParseRequests([]byte(codes.Replace(input)), "", issuer)
 		requireNoError(t, err)

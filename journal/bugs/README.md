@@ -228,6 +228,7 @@ Each file records one fault: how it showed, its cause, and the fix with its test
 
 ## The office's approvals
 
+- [Access to the console outlived its revocation](console-access-after-revocation.md)
 - [A correction by ID erased the payout's name](correction-by-id-erases-name.md)
 - [Delayed office instructions acted on a state that their signers had not seen](delayed-instructions.md)
 - [Expired proposals and equal issues executed](expired-proposal.md)
@@ -267,6 +268,7 @@ Each file records one fault: how it showed, its cause, and the fix with its test
 
 ## Reading spreadsheets
 
+- [A household's money went to another account](household-linked-to-another-account.md)
 - [Rows that a clerk had cancelled were paid](cancelled-rows.md)
 - [A decimal comma changed the amount](decimal-comma.md)
 - [A register came back with other values or lines](enrolment-file.md)

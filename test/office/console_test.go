@@ -297,8 +297,13 @@ func (w *consoleWeek) reviewSecondWeek() {
 	w.runCommand("office backup week.backup")
 	w.killCommand(w.server)
 	w.runCommand("office restore week.backup --records restored")
-	w.server, _ = w.startUntilLine(serveCommand+"--records restored --listen "+strings.TrimPrefix(w.url, "http://"), "The console")
-	w.signIn("auditor")
+	var line string
+	w.server, line = w.startUntilLine(serveCommand+"--records restored --administrator admin --listen "+strings.TrimPrefix(w.url, "http://"), "The administrator")
+	w.openPage(getLastWord(line))
+	w.submitForm("#join", "password", passphrase)
+	w.followElement("button[value=auditor]")
+	w.openPage(w.getText("#link"))
+	w.submitForm("#join", "password", passphrase)
 	w.waitForPage("payouts", "Complete", "2027-w03\tWithdrawn") // A restore withdraws an unsigned request.
 	w.openPage(w.url + "/log")
 	w.waitForPage("log", "opened household A-17", `searched for "amal"`, "signed Correction of 2027-w02", "restored a backup")

@@ -98,7 +98,8 @@ func inviteAdministrator(ctx context.Context, store *records.Store, name string)
 		if err != nil && !errors.Is(err, records.ErrNotFound) {
 			return err
 		}
-		id, err := tx.SaveUser(records.User{Name: name, Roles: user.Roles | records.RoleAdministrator, ApproverKey: user.ApproverKey})
+		user.Name, user.Roles = name, user.Roles|records.RoleAdministrator
+		id, err := tx.SaveUser(user)
 		if err != nil {
 			return err
 		}

@@ -50,6 +50,8 @@ type Options struct {
 	IsForm bool
 	// IsTextReference refuses a reference that a workbook stores as a number, and so without leading zeros or a 16th digit.
 	IsTextReference bool
+	// OnFormattedReference, if set, gets the stored number of each reference whose cell shows another text.
+	OnFormattedReference func(rowNumber int, storedNumber string)
 	// EditRow, if not nil, gets each row below the header with the indexes of its two columns. Its result is read instead.
 	EditRow func(row sheet.Row, accountColumn, amountColumn int) sheet.Row
 }

@@ -26,8 +26,7 @@ type record struct {
 	number                     int
 	account, amount, reference sheet.Cell
 	unitProblem                string
-	// isHidden and isStruck mark a row that its author may have cancelled.
-	isHidden, isStruck bool
+	cancellation               error // of sheet.Row.CheckCancellation
 }
 
 type listReader struct {
@@ -172,8 +171,7 @@ func (r *listReader) collectRecords() error {
 				}
 				r.collectMarks(row)
 			}
-			current.isHidden = row.Hidden
-			current.isStruck = slices.ContainsFunc(row.Cells, func(cell sheet.Cell) bool { return cell.IsStruck && !isBlank(cell) })
+			current.cancellation = row.CheckCancellation()
 			r.collectCommaEvidence(row)
 			r.collectTrailingRow(row, isPayment)
 			// Fields of a CSV record share one allocation with the ignored columns.
@@ -254,11 +252,8 @@ func (r *listReader) parseRecord(current record) {
 	if current.account.HasTextEffect || current.amount.HasTextEffect {
 		r.addProblem(current.number, "account or amount is struck through, or has a superscript or subscript; "+
 			"delete the row, or remove that format to pay it")
-	} else if current.isStruck {
-		r.addProblem(current.number, "a cell is struck through, so the row may be cancelled; delete the row, or remove that format to pay it")
-	}
-	if current.isHidden {
-		r.addProblem(current.number, "the row is hidden or filtered out, so it may be cancelled; delete the row, or show it to pay it")
+	} else if current.cancellation != nil {
+		r.addProblem(current.number, "%v to pay it", current.cancellation)
 	}
 	if current.reference.IsWindows1252 && misdecodedWord.MatchString(current.reference.Value) {
 		r.addProblem(current.number, "reference is neither UTF-8 nor Windows-1252; save the file as CSV UTF-8%s", r.options.selectRemedy(", or pass --encoding", ""))
@@ -269,7 +264,16 @@ func (r *listReader) parseRecord(current record) {
 		r.addProblem(current.number, "%s is stored as a number, which can lose digits; format the column as text, and enter it again", r.options.ReferenceColumn)
 	}
 	if len(r.Problems) == problemCount {
-		r.Rows = append(r.Rows, Row{Number: current.number, Output: ledger.Output{Recipient: account, Amount: value}, Reference: current.reference.Value})
+		r.Rows = append(r.Rows, Row{Number: current.number, Output: ledger.Output{Recipient: account, Amount: value}, Reference: r.formatReference(current)})
 		r.Total += value
 	}
+}
+
+// formatReference returns the reference of current as its cell shows it.
+func (r *listReader) formatReference(current record) string {
+	text, _ := current.reference.FormatText() // The cell is not Invalid.
+	if text = strings.TrimSpace(text); text != current.reference.Value && r.options.OnFormattedReference != nil {
+		r.options.OnFormattedReference(current.number, current.reference.Value)
+	}
+	return text
 }

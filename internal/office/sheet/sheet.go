@@ -6,12 +6,19 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
+	"strings"
 )
 
 // MaxHeaderRow is the last row in which a header is searched; the rows above it are a title.
 const MaxHeaderRow = 100
 
 const xlsxMagic, xlsMagic = "PK\x03\x04", "\xd0\xcf\x11\xe0"
+
+var (
+	errHiddenRow = errors.New("the row is hidden or filtered out, so it may be cancelled; delete the row, or show it")
+	errStruckRow = errors.New("a cell is struck through, so the row may be cancelled; delete the row, or remove that format")
+)
 
 // Kind is the type of a cell. Every CSV cell is Text.
 type Kind uint8
@@ -68,6 +75,17 @@ func (r Row) GetCell(index int) Cell {
 	return r.Cells[index]
 }
 
+// CheckCancellation returns an error if the row's author may have cancelled it without deleting it.
+func (r Row) CheckCancellation() error {
+	switch {
+	case r.Hidden:
+		return errHiddenRow
+	case slices.ContainsFunc(r.Cells, func(cell Cell) bool { return cell.IsStruck && strings.TrimSpace(cell.Value) != "" }):
+		return errStruckRow
+	}
+	return nil
+}
+
 // IsColumnHidden reports whether a spreadsheet hides the column at index.
 func (r Row) IsColumnHidden(index int) bool {
 	return index < len(r.HiddenColumns) && r.HiddenColumns[index]
@@ -84,7 +102,8 @@ func FormatColumn(index int) string {
 	return FormatColumn(index/26-1) + string(rune('A'+index%26))
 }
 
-// Table is one possible reading of a file: a worksheet, or the text split at one delimiter.
+// Table is one possible reading of a file: a worksheet, or the text split at one delimiter. A hidden worksheet has no
+// rows, since its author does not see them.
 type Table struct {
 	Name           string                // worksheet name; empty for CSV
 	Hidden, Active bool                  // Active marks the worksheet that a spreadsheet opens

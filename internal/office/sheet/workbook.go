@@ -78,7 +78,9 @@ func listWorksheets(data []byte) ([]Table, error) {
 	for index, id := range relationshipIDs {
 		tables[index].ranges = new(worksheetRanges)
 		tables[index].ListCommentedRows = func() ([]int, error) { return book.listCommentedRows(partNames[id]) }
-		tables[index].Rows = book.iterateRows(partNames[id], tables[index].ranges)
+		if tables[index].Rows = book.iterateRows(partNames[id], tables[index].ranges); tables[index].Hidden {
+			tables[index].Rows = func(func(Row, error) bool) {}
+		}
 	}
 	return tables, err
 }

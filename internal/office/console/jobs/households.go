@@ -89,6 +89,9 @@ func (a *attempt) updateHousehold(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if household.Account == nil {
+		return errors.New("the household has no account")
+	}
 	var result office.Result
 	if a.Kind == records.JobCheckHousehold {
 		err = a.session.Client.WaitForCurrentBlock(ctx)

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
@@ -64,6 +65,9 @@ type Runner struct {
 	wakeups chan struct{}
 	// copyTurn admits one copyPayout at a time, which bounds the memory of many checks.
 	copyTurn chan struct{}
+
+	// accountCount is the highest number of accounts that the ledger has proven. It never closes one.
+	accountCount atomic.Uint32
 
 	mutex   sync.Mutex
 	running map[int64]Progress // by job ID
@@ -283,6 +287,9 @@ func (a *attempt) checkOffice(ctx context.Context) error {
 	err = a.store.Update(ctx, func(tx *records.Tx) error {
 		return tx.SetOffice(records.Office{Account: &statement.Number, Balance: statement.Balance, CheckedAt: now.Unix()})
 	})
+	if a.raiseAccountCount(statement.AccountCount); err == nil {
+		err = a.unlinkUnopenedAccounts(ctx)
+	}
 	if err == nil {
 		err = a.reconcileRequests(ctx)
 	}

@@ -172,7 +172,7 @@ func Restore(ctx context.Context, backupPath, directory, passphrase string) erro
 
 // discardStaleState invalidates what may have changed between a backup and its restore:
 //
-//   - Tokens may have been revoked, and pending jobs countermanded.
+//   - Tokens, passwords and approvers' keys may have been revoked, and pending jobs countermanded.
 //   - An unsigned request may have executed, and new signatures would execute it again. A signed one keeps its
 //     transactions, which the ledger executes once.
 //   - The bank may have the file of any settlement that can have executed.
@@ -180,6 +180,7 @@ func Restore(ctx context.Context, backupPath, directory, passphrase string) erro
 func (t *Tx) discardStaleState() error {
 	payouts, err := t.ListPayouts()
 	err = errors.Join(err, t.execute(`DELETE FROM tokens;
+		UPDATE users SET password = NULL, is_locked = approver_key IS NOT NULL;
 		UPDATE jobs SET state = 'failed', message = 'stopped by the restore of a backup' WHERE state = 'pending';
 		UPDATE requests SET state = 'withdrawn', message = 'stopped by the restore of a backup; it may have executed after that backup was made'
 			WHERE state IN ('draft', 'checking', 'waiting') AND first_approver = '';

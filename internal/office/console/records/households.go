@@ -77,6 +77,27 @@ func (t *Tx) SetFrozen(household Household, previousHeight uint64) error {
 		household.FrozenBy, household.CheckedAt, household.CheckedHeight, household.ID, previousHeight)
 }
 
+// ListImportedHouseholdsFrom returns the households whose account is firstAccount or later, and was not proven by a grant.
+func (t *Tx) ListImportedHouseholdsFrom(firstAccount uint32) ([]Household, error) {
+	return queryRows(t, (*Household).listFields, selectHousehold+`WHERE account >= ?
+		AND NOT EXISTS (SELECT 1 FROM grants WHERE household_id = id AND code != '')`, firstAccount)
+}
+
+// UnlinkAccount logs that the account of household is not its own, and removes it with its grant. It also removes the
+// account's rows from the API's payouts that are not approved, and withdraws their unfinished requests.
+func (t *Tx) UnlinkAccount(userName string, household Household) error {
+	const stagedPayouts = `SELECT payout_id FROM staged_rows JOIN payouts ON payouts.id = payout_id WHERE account = ?1 AND checked_at = 0`
+	subject := fmt.Sprintf("account %s from household %s", ledger.FormatAccount(*household.Account), household.Reference)
+	return errors.Join(
+		t.execute(`UPDATE requests SET state = 'withdrawn', message = ?2 WHERE state IN ('draft', 'checking', 'waiting')
+			AND (payout_id IN (`+stagedPayouts+`) OR household_id = ?3)`, *household.Account, "stopped by the removal of "+subject, household.ID),
+		t.execute(`DELETE FROM staged_rows WHERE account = ?1 AND payout_id IN (`+stagedPayouts+`)`, *household.Account),
+		t.execute(`UPDATE jobs SET state = 'done', message = '' WHERE subject = ? AND state = 'failed'`, FormatHouseholdSubject(household.ID)),
+		t.execute(`DELETE FROM grants WHERE household_id = ?`, household.ID),
+		t.execute(`UPDATE households SET account = NULL, frozen_by = 0, checked_at = 0, checked_height = 0 WHERE id = ?`, household.ID),
+		t.LogEvent(userName, "unlinked", subject))
+}
+
 // RenameHousehold stores the Reference and the Name of household.
 func (t *Tx) RenameHousehold(household Household) error {
 	err := t.execute(`UPDATE households SET reference = ?, normalized_reference = ?, name = ?, search_text = ? WHERE id = ?`,
@@ -88,7 +109,8 @@ func (t *Tx) RenameHousehold(household Household) error {
 }
 
 // SaveHouseholds adds the households that are new, and sets the ID of each. Their references must differ.
-// A known reference must come with the same name and, if any, account.
+// A known reference must come with the same name, and with its account or none. If it has neither an account nor a
+// pending grant, it gets the given account.
 // The result holds the reason for refusing a household at its index.
 func (t *Tx) SaveHouseholds(households []*Household) (refusals map[int]error, _ error) {
 	known, err := t.findHouseholds(households)
@@ -110,7 +132,13 @@ func (t *Tx) SaveHouseholds(households []*Household) (refusals map[int]error, _ 
 		case stored.Name != household.Name && foldText(stored.Name) != foldText(household.Name):
 			refusals[index] = fmt.Errorf("household %s is enrolled under another name", household.Reference)
 		case household.Account != nil && (stored.Account == nil || *stored.Account != *household.Account):
-			refusals[index] = fmt.Errorf("household %s is enrolled without the account %s", household.Reference, ledger.FormatAccount(*household.Account))
+			rowCount, err := t.changeRows(`UPDATE OR IGNORE households SET account = ? WHERE id = ? AND account IS NULL
+				AND NOT EXISTS (SELECT 1 FROM grants WHERE household_id = id AND code = '' AND problem = '')`, *household.Account, stored.ID)
+			if err != nil {
+				return nil, err
+			} else if rowCount == 0 {
+				refusals[index] = fmt.Errorf("household %s is enrolled without the account %s", household.Reference, ledger.FormatAccount(*household.Account))
+			}
 		}
 	}
 	rowCount, err := insertRows(t, `INSERT OR IGNORE INTO households (id, reference, normalized_reference, name, search_text, account)`, added, func(h *Household) []any {

@@ -50,4 +50,7 @@ CREATE TABLE unknown_redemptions (
 ) STRICT, WITHOUT ROWID;
 CREATE INDEX unknown_redemptions_by_account ON unknown_redemptions (account);
 
+-- A restore sets is_locked, which refuses the approver's key until an administrator saves the user.
+ALTER TABLE users ADD is_locked INTEGER NOT NULL DEFAULT 0;
+
 PRAGMA user_version = 2;

@@ -28,6 +28,11 @@ func (t *Tx) StageRow(payoutID int64, reference string, amount uint64) (isChange
 	return rowCount > 0, err
 }
 
+// DeleteStagedRows removes the rows that the API has set in the payout with payoutID.
+func (t *Tx) DeleteStagedRows(payoutID int64) error {
+	return t.execute(`DELETE FROM staged_rows WHERE payout_id = ?`, payoutID)
+}
+
 // ListRowsFrom returns the first count rows of record from firstAccount on: the staged ones until record is approved.
 // The Reference of an approved row is its household's if there is one, since a file may have any reference or none.
 func (t *Tx) ListRowsFrom(record Payout, firstAccount uint32, count int) ([]Row, error) {

@@ -66,11 +66,15 @@ type User struct {
 	Roles Roles
 	// ApproverKey is the public key, in hexadecimal, with which the user's own computer approves, or empty.
 	ApproverKey string
+	// IsLocked marks a user with an ApproverKey whom no administrator has saved since a restore.
+	IsLocked bool
 }
 
-const selectUser = `SELECT id, name, roles, coalesce(approver_key, '') FROM users `
+const selectUser = `SELECT id, name, roles, coalesce(approver_key, ''), is_locked FROM users `
 
-func (u *User) listFields() []any { return []any{&u.ID, &u.Name, &u.Roles, &u.ApproverKey} }
+func (u *User) listFields() []any {
+	return []any{&u.ID, &u.Name, &u.Roles, &u.ApproverKey, &u.IsLocked}
+}
 
 // ListUsers returns all users by name.
 func (t *Tx) ListUsers() ([]User, error) {
@@ -87,15 +91,26 @@ func (t *Tx) GetApprover(key string) (User, error) {
 	return queryRow(t, (*User).listFields, selectUser+`WHERE approver_key = ?`, key)
 }
 
-// SaveUser adds user, or changes the one with the same name, and returns the ID.
+// SaveUser adds user, or changes the one with the same name, and returns the ID. Taking all roles away also removes
+// the approver's key. No password or token outlasts a time without roles, or a change of the role api.
 func (t *Tx) SaveUser(user User) (int64, error) {
 	if user.Name == "" {
 		return 0, errors.New("the user's name is empty")
 	}
-	id, err := queryValue[int64](t, `INSERT INTO users (name, roles, approver_key) VALUES (?, ?, nullif(?, ''))
-		ON CONFLICT (name) DO UPDATE SET roles = excluded.roles, approver_key = excluded.approver_key RETURNING id`, user.Name, user.Roles, user.ApproverKey)
+	previous, err := t.GetUser(user.Name)
+	if err != nil && !errors.Is(err, ErrNotFound) {
+		return 0, err
+	}
+	if previous.Roles != 0 && user.Roles == 0 {
+		user.ApproverKey = ""
+	}
+	id, err := queryValue[int64](t, `INSERT INTO users (name, roles, approver_key, is_locked) VALUES (?, ?, nullif(?, ''), ?)
+		ON CONFLICT (name) DO UPDATE SET roles = excluded.roles, approver_key = excluded.approver_key, is_locked = excluded.is_locked
+		RETURNING id`, user.Name, user.Roles, user.ApproverKey, user.IsLocked)
 	if errors.Is(err, sqlite3.CONSTRAINT_UNIQUE) {
 		return 0, errors.New("another user has this approver's key")
+	} else if err == nil && (previous.Roles == 0 || user.Roles == 0 || (previous.Roles^user.Roles)&RoleAPI != 0) {
+		err = t.replacePassword(id, nil)
 	}
 	return id, err
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"regexp"
 	"slices"
@@ -26,6 +27,8 @@ const (
 	maxAPIBodySize = 4 << 20
 	// maxAPIRowCount bounds the rows of one call, in either direction.
 	maxAPIRowCount = 5000
+
+	changedDraftMessage = "the beneficiary system has changed the payout since its last submission"
 )
 
 //go:embed openapi.json
@@ -114,10 +117,11 @@ func (c *call) handleAPICall(handle apiHandler) (result any, err error) {
 	}
 	var body apiBody
 	decoder := json.NewDecoder(http.MaxBytesReader(c.writer, c.request.Body, maxAPIBodySize))
-	if decoder.DisallowUnknownFields(); c.request.ContentLength != 0 {
-		if err := decoder.Decode(&body); err != nil {
-			return nil, fmt.Errorf("the body is invalid: %w", err)
-		}
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&body); err != nil && !errors.Is(err, io.EOF) {
+		return nil, fmt.Errorf("the body is invalid: %w", err)
+	} else if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return nil, errors.New("the body is invalid: text follows its JSON document")
 	}
 	err = c.update(func(tx *records.Tx) error {
 		findPayout := tx.FindPayout
@@ -157,6 +161,8 @@ func (c *call) describePayout(tx *records.Tx, id int64) (apiPayout, error) {
 	switch {
 	case record.IsClosed:
 		result.State = "closed"
+	case record.CheckedAt == 0 && request.Message == changedDraftMessage:
+		result.State = string(records.RequestDraft)
 	case record.CheckedAt == 0 || request.State.IsOpen() && request.State != records.RequestDraft:
 		result.State = string(cmp.Or(request.State, records.RequestDraft))
 	case job.State == records.JobPending:
@@ -177,13 +183,18 @@ func (c *call) parseDecimal(text string) (uint64, error) {
 	return c.currency.Parse(text, amount.Point)
 }
 
-// checkEditable fails unless record is unapproved, and any open request is the caller's draft, which the ledger has refused.
-func (c *call) checkEditable(tx *records.Tx, record records.Payout) error {
+// withdrawOwnDraft precedes any change of the rows of record, so that no request has other rows. It fails unless record is
+// unapproved, and any open request is the caller's draft, which the ledger has refused.
+func (c *call) withdrawOwnDraft(tx *records.Tx, record records.Payout) error {
 	request, err := getLatestRequest(tx, record.ID)
 	if record.CheckedAt != 0 || request.State.IsOpen() && (request.State != records.RequestDraft || request.Author != c.user.Name) {
 		return fmt.Errorf("the payout %q has been submitted, and only finance can withdraw or correct it", record.Name)
 	}
-	return err
+	if err != nil || request.State != records.RequestDraft {
+		return err
+	}
+	request.State, request.Message = records.RequestWithdrawn, changedDraftMessage
+	return tx.UpdateRequest(request)
 }
 
 func (c *call) setRows(tx *records.Tx, record records.Payout, body apiBody) (any, error) {
@@ -208,14 +219,14 @@ func (c *call) setRows(tx *records.Tx, record records.Payout, body apiBody) (any
 	if len(problems) > 0 || !hasChanges {
 		return nil, errors.Join(problems...)
 	}
-	return nil, c.checkEditable(tx, record)
+	return nil, errors.Join(c.withdrawOwnDraft(tx, record), c.logEvent(tx, "set rows of", "payout "+record.Name))
 }
 
 func (c *call) deleteRow(tx *records.Tx, record records.Payout, _ apiBody) (any, error) {
 	if isChanged, err := tx.StageRow(record.ID, c.request.PathValue("household"), 0); err != nil || !isChanged && record.CheckedAt == 0 {
 		return nil, err
 	}
-	return nil, c.checkEditable(tx, record)
+	return nil, c.withdrawOwnDraft(tx, record)
 }
 
 func (c *call) listRows(tx *records.Tx, record records.Payout, _ apiBody) (_ any, err error) {
@@ -255,6 +266,9 @@ func (c *call) submitRows(tx *records.Tx, record records.Payout, body apiBody) (
 	}
 	request, requestError := getLatestRequest(tx, record.ID)
 	var submitted office.Action
+	if rowsError == nil && len(rows) == 0 && record.CheckedAt != 0 {
+		return nil, checkSubmitted(tx, record, nil)
+	}
 	err := cmp.Or(totalError, rowsError, requestError, payout.Statement{RowCount: body.RowCount, Total: total}.Check(list.ListOutputs()),
 		tx.ReadDocument(request.ID, records.DocumentAction, &submitted))
 	requested := submitted
@@ -262,17 +276,11 @@ func (c *call) submitRows(tx *records.Tx, record records.Payout, body apiBody) (
 	requested.SetRepeats(body.Repeats)
 	if err == nil && record.CheckedAt != 0 {
 		return nil, checkSubmitted(tx, record, requested.Outputs)
-	} else if err != nil || requested.Equal(submitted) && request.State != records.RequestDraft {
+	} else if err != nil || requested.Equal(submitted) && request.State != records.RequestDraft && request.Message != changedDraftMessage {
 		return nil, err
 	}
-	if err := c.checkEditable(tx, record); err != nil {
+	if err := c.withdrawOwnDraft(tx, record); err != nil {
 		return nil, err
-	}
-	if request.State == records.RequestDraft {
-		request.State = records.RequestWithdrawn
-		if err := tx.UpdateRequest(request); err != nil {
-			return nil, err
-		}
 	}
 	if request, err = c.addDraft(tx, record, "the API", list); err == nil {
 		_, err = c.sendForApproval(tx, request, body.Repeats)

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/bilvana/mixledger/internal/office/console/records"
 )
 
 type object = map[string]any
@@ -229,7 +231,55 @@ func TestAPIDoesNotAcknowledgeRowsThatAFileHasDisplaced(t *testing.T) {
 		client.callOperation("createPayout", nil, "name", "w1")
 		client.callOperation("setRows", object{"rows": []any{object{"household": "H-0", "amount": "25"}}}, "name", "w1").require(http.StatusOK)
 		s.approveFirstPayout(10)
+		client.callOperation("setRows", buildRows("H-0", "25"), "name", "w1").require(http.StatusUnprocessableEntity, "has been submitted")
 		client.callOperation("submitPayout", object{"row_count": 1, "total": "25", "currency": "XTS"}, "name", "w1").
 			require(http.StatusUnprocessableEntity, "approved with other rows")
+	})
+}
+
+// refuseAPIPayout leaves /payouts/2, whose rows from the API repeat a paid payout, as a draft. It returns the draft's ID.
+func (s *site) refuseAPIPayout(client *apiClient) (requestID string) {
+	s.importHouseholds(3)
+	s.approveFirstPayout(10, 20)
+	client.callOperation("createPayout", nil, "name", "w2")
+	client.callOperation("setRows", buildRows("H-0", "10", "H-1", "20"), "name", "w2").require(http.StatusOK)
+	client.callOperation("submitPayout", object{"row_count": 2, "total": "30", "currency": "XTS"}, "name", "w2").require(http.StatusOK)
+	s.waitForJobs()
+	return s.requirePage("finance", "/payouts/2").find(`name="request" value="(\d+)"`)
+}
+
+func TestRowChangeOfTheAPIWithdrawsItsDraft(t *testing.T) {
+	runSite(t, 3, func(_ *testing.T, s *site) {
+		client := s.startAPIClient()
+		requestID := s.refuseAPIPayout(client)
+		client.callOperation("deleteRow", nil, "name", "w2", "household", "H-1").require(http.StatusOK)
+		client.callOperation("setRows", buildRows("H-2", "20"), "name", "w2").require(http.StatusOK, `"state":"draft"`)
+		s.sendRequest("finance", http.MethodPost, "/payouts/2/submit", "request", requestID, "repeats", "w1").require(http.StatusUnprocessableEntity)
+		client.callOperation("submitPayout", object{"row_count": 2, "total": "30", "currency": "XTS", "repeats": []any{"w1"}}, "name", "w2").require(http.StatusOK)
+		s.waitForJobs()
+		s.approveRequest("rows", "2", "total", "30 XTS")
+		s.submitForm("finance", "/payouts/2/run")
+		s.requirePaid(10, 0, 20)
+	})
+}
+
+// Release 0.5.0 changed the rows under an open draft.
+func TestStoredDraftWithOtherRowsThanTheAPIsIsNotSent(t *testing.T) {
+	runSite(t, 3, func(_ *testing.T, s *site) {
+		requestID := s.refuseAPIPayout(s.startAPIClient())
+		s.update(func(tx *records.Tx) error { _, err := tx.StageRow(2, "H-1", 21_00); return err })
+		s.requireRefusal("has other rows", "finance", "/payouts/2/submit", "request", requestID, "repeats", "w1")
+	})
+}
+
+func TestAPIBodyIsNothingOrOneDocument(t *testing.T) {
+	runSite(t, 1, func(t *testing.T, s *site) {
+		key := s.startAPIClient().key
+		for body, expected := range map[string]int{"": http.StatusOK, "{}\n": http.StatusOK, "{} {}": http.StatusUnprocessableEntity} {
+			request := httptest.NewRequestWithContext(t.Context(), http.MethodPut, "/api/v1/payouts/w1", strings.NewReader(body))
+			request.Header.Set("Authorization", "Bearer "+key)
+			request.ContentLength = -1 // It is chunked.
+			s.serveRequest(s.server, request).require(expected)
+		}
 	})
 }

@@ -45,12 +45,25 @@ func (c *call) authenticateApprover() error {
 	if err != nil {
 		return err
 	}
-	return c.view(func(tx *records.Tx) (err error) {
-		if c.user, err = tx.GetApprover(key.String()); errors.Is(err, records.ErrNotFound) {
-			return fmt.Errorf("no user has the approver's key %s; ask an administrator to add it", key)
-		}
+	err = c.view(func(tx *records.Tx) (err error) {
+		c.user, err = tx.GetApprover(key.String())
 		return err
 	})
+	switch {
+	case errors.Is(err, records.ErrNotFound):
+		return fmt.Errorf("no user has the approver's key %s; ask an administrator to add it", key)
+	case err != nil:
+		return err
+	case c.user.IsLocked:
+		return fmt.Errorf("the records were restored from a backup; ask an administrator to save the user %s again on the page Staff", c.user.Name)
+	}
+	roles, err := c.runner.FindRoles(c.request.Context(), key)
+	if err != nil {
+		return fmt.Errorf("the console cannot read from the ledger whether key %s is still an approver's: %w", key, err)
+	} else if roles&ledger.RoleApprover == 0 {
+		return fmt.Errorf("key %s is not an approver's on the ledger", key)
+	}
+	return nil
 }
 
 func newEntry(request records.Request) approver.Entry {

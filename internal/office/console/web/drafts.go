@@ -54,6 +54,11 @@ func (c *call) uploadPayout() error {
 			if err != nil {
 				return "", err
 			}
+			if record.CheckedAt == 0 { // The API must not list rows that the approvers will not see.
+				if err := tx.DeleteStagedRows(record.ID); err != nil {
+					return "", err
+				}
+			}
 			request, err := c.addDraft(tx, record, list.Source.String(), list)
 			return string(request.Subject), err
 		})
@@ -115,12 +120,16 @@ func buildReview(tx *records.Tx, record records.Payout, source string, list *pay
 		}
 		return isEnrolled
 	})
+	unknownCount := 0
 	for _, row := range list.Rows {
 		doubt := "belongs to no enrolled household"
 		if reference, hasHousehold := references[row.Recipient]; hasHousehold {
 			if row.Reference == reference {
 				continue
-			} else if named := payout.NormalizeReference(row.Reference); named == payout.NormalizeReference(reference) || !getEnrolled()[named] {
+			} else if named := payout.NormalizeReference(row.Reference); named == "" || named == payout.NormalizeReference(reference) {
+				continue
+			} else if !getEnrolled()[named] {
+				unknownCount++
 				continue
 			}
 			doubt = fmt.Sprintf("belongs to household %s, but the row names household %s", reference, row.Reference)
@@ -128,6 +137,10 @@ func buildReview(tx *records.Tx, record records.Payout, source string, list *pay
 		if summary.DoubtCount++; summary.DoubtCount <= maxListedRows {
 			summary.Doubts = append(summary.Doubts, fmt.Sprintf("Row %d: account %s %s.", row.Number, ledger.FormatAccount(row.Recipient), doubt))
 		}
+	}
+	if unknownCount > 0 {
+		summary.Notices = append(slices.Clip(summary.Notices), fmt.Sprintf(
+			"the references of %d rows are those of no household, so the register cannot confirm whose accounts those rows pay", unknownCount))
 	}
 	index := slices.IndexFunc(payouts, func(other records.Payout) bool {
 		return other.CheckedAt != 0 && (other.ID == record.ID || record.CheckedAt == 0)
@@ -189,10 +202,27 @@ func (c *call) submitDraft() error {
 	})
 }
 
+// checkStagedRows refuses the first approval of the payout with payoutID if the API has acknowledged other rows.
+func checkStagedRows(tx *records.Tx, payoutID int64, action office.Action) error {
+	record, err := tx.GetPayout(payoutID)
+	if err != nil || record.CheckedAt != 0 {
+		return err
+	}
+	rows, err := tx.ListRowsFrom(record, 0, payout.MaxRowCount)
+	isEqual := func(row records.Row, output ledger.Output) bool { return row.Output == output }
+	if len(rows) > 0 && !slices.EqualFunc(rows, ledger.SortOutputs(action.Outputs), isEqual) {
+		return errors.New("the beneficiary system has other rows for this payout now; it must submit them, or you upload a file")
+	}
+	return err
+}
+
 // sendForApproval starts the check of a draft, which pays rows of the payouts named in repeats again. It returns the job's ID.
 func (c *call) sendForApproval(tx *records.Tx, request records.Request, repeats []string) (int64, error) {
 	var action office.Action
 	if err := errors.Join(request.RequireState(records.RequestDraft), tx.ReadDocument(request.ID, records.DocumentAction, &action)); err != nil {
+		return 0, err
+	}
+	if err := checkStagedRows(tx, request.PayoutID, action); err != nil {
 		return 0, err
 	}
 	action.SetRepeats(repeats)

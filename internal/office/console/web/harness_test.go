@@ -68,11 +68,8 @@ func runSite(t *testing.T, accountCount int, test func(*testing.T, *site)) {
 		s := &site{t: t, network: apitest.Start(t, accountCount), sessions: make(map[string]string)}
 		s.openRecords(t.TempDir())
 		defer func() { _ = s.store.Close() }()
+		s.saveApprovers()
 		for _, name := range []string{"approver-1", "approver-2"} {
-			s.update(func(tx *records.Tx) error {
-				_, err := tx.SaveUser(records.User{Name: name, ApproverKey: apitest.DerivePublicKey(name).String()})
-				return err
-			})
 			s.inboxes = append(s.inboxes, s.startInbox(name))
 		}
 		s.startConsole()
@@ -80,6 +77,15 @@ func runSite(t *testing.T, accountCount int, test func(*testing.T, *site)) {
 		s.waitForJobs()
 		test(t, s)
 	})
+}
+
+func (s *site) saveApprovers() {
+	for _, name := range []string{"approver-1", "approver-2"} {
+		s.update(func(tx *records.Tx) error {
+			_, err := tx.SaveUser(records.User{Name: name, ApproverKey: apitest.DerivePublicKey(name).String()})
+			return err
+		})
+	}
 }
 
 // writeBackup returns the path of a backup of the records.
@@ -97,6 +103,7 @@ func (s *site) restoreBackup(path string) {
 	directory := filepath.Join(s.t.TempDir(), "restored")
 	requireNoError(s.t, errors.Join(s.store.Close(), records.Restore(s.t.Context(), path, directory, passphrase)))
 	s.openRecords(directory)
+	s.saveApprovers()
 	s.startConsole()
 	s.waitForJobs()
 }

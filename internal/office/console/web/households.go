@@ -96,6 +96,29 @@ func (c *call) renameHousehold() error {
 	return c.redirect(string(records.FormatHouseholdSubject(renamed.ID)))
 }
 
+// unlinkAccount undoes a wrong link, if the form names the account that the household has.
+func (c *call) unlinkAccount() error {
+	subject := records.FormatHouseholdSubject(c.getID())
+	err := c.update(func(tx *records.Tx) error {
+		household, householdError := tx.GetHousehold(c.getID())
+		job, jobError := tx.GetLatestJob(subject)
+		account, accountError := identifier.ParseAccount(c.getField("account"))
+		switch err := cmp.Or(householdError, jobError, accountError); {
+		case err != nil || household.Account == nil:
+			return err
+		case account != *household.Account:
+			return fmt.Errorf("the household has the account %s, not %s", ledger.FormatAccount(*household.Account), ledger.FormatAccount(account))
+		case job.State == records.JobPending:
+			return errors.New("the console is still working on this account; wait until it has finished")
+		}
+		return tx.UnlinkAccount(c.user.Name, household)
+	})
+	if err != nil {
+		return err
+	}
+	return c.redirect(string(subject))
+}
+
 // startHouseholdJob logs action, adds a job of kind for the household in the path, and passes its ID to prepare if that is not nil.
 func (c *call) startHouseholdJob(kind records.JobKind, action string, prepare func(*records.Tx, records.Household, int64) error) error {
 	return c.startJob(func(tx *records.Tx) (int64, error) {

@@ -5,81 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
-	"strings"
 
 	"github.com/bilvana/mixledger/internal/chain"
-	"github.com/bilvana/mixledger/internal/enrolment"
 	"github.com/bilvana/mixledger/internal/ledger"
-	"github.com/bilvana/mixledger/internal/ledger/identifier"
 	"github.com/bilvana/mixledger/internal/office/console/page"
 	"github.com/bilvana/mixledger/internal/office/console/records"
 	"github.com/bilvana/mixledger/internal/office/payout"
 	"github.com/bilvana/mixledger/internal/office/sheet"
 )
-
-// importedRow is a row of a register file. It has the request code of a phone, or an existing account, or both.
-type importedRow struct {
-	records.Household
-	number  int
-	code    string
-	request enrolment.Request
-	problem error
-}
-
-// readRegister returns the rows of the first table of data whose first row names the columns household and name.
-func readRegister(data []byte, encodingName string) ([]*importedRow, error) {
-	tables, err := sheet.ListTables(data, encodingName)
-	if err != nil {
-		return nil, err
-	}
-	for _, table := range tables {
-		var header []string
-		var rows []*importedRow
-		for row, err := range table.Rows {
-			if header == nil {
-				for _, cell := range row.Cells {
-					header = append(header, strings.ToLower(strings.TrimSpace(cell.Value)))
-				}
-				if !slices.Contains(header, "household") || !slices.Contains(header, "name") {
-					break
-				}
-				continue
-			}
-			if err != nil {
-				return nil, err
-			} else if slices.ContainsFunc(row.Cells, func(cell sheet.Cell) bool { return strings.TrimSpace(cell.Value) != "" }) || row.Err != nil {
-				rows = append(rows, parseRegisterRow(header, row))
-			}
-		}
-		if len(rows) > 0 {
-			return rows, nil
-		}
-	}
-	return nil, errors.New("the file needs a first row with the columns household and name, and code or account, and rows below it")
-}
-
-func parseRegisterRow(header []string, row sheet.Row) *importedRow {
-	result := &importedRow{number: row.Number, problem: row.Err}
-	getText := func(column string) string {
-		cell := row.GetCell(slices.Index(header, column))
-		text, err := cell.FormatText()
-		if cell.IsWindows1252 {
-			err = errors.New("the text is not UTF-8; save the file as CSV UTF-8 or XLSX, or name its encoding")
-		}
-		result.problem = cmp.Or(result.problem, err)
-		return strings.TrimSpace(text)
-	}
-	result.Reference, result.Name, result.code = getText("household"), getText("name"), getText("code")
-	if text := getText("account"); text != "" {
-		account, err := identifier.ParseAccount(text)
-		result.Account, result.problem = &account, cmp.Or(result.problem, err)
-	} else if result.code == "" {
-		result.problem = cmp.Or(result.problem, errors.New("the row has neither a code nor an account"))
-	}
-	result.problem = cmp.Or(result.problem, checkHousehold(&result.Household))
-	return result
-}
 
 // checkRegister decodes the codes of rows, and marks each row that repeats a household or a phone.
 func (c *call) checkRegister(rows []*importedRow) {
@@ -100,6 +33,26 @@ func (c *call) checkRegister(rows []*importedRow) {
 			markRepeat(phones, row, row.request.AccountKey, "phone")
 		}
 	}
+}
+
+// checkAccountsExist marks each row whose account the ledger has not opened. The next phone would get that number.
+func (c *call) checkAccountsExist(rows []*importedRow) error {
+	var neededCount uint64
+	for _, row := range rows {
+		if row.Account != nil && row.problem == nil {
+			neededCount = max(neededCount, uint64(*row.Account)+1)
+		}
+	}
+	count, err := c.runner.CountAccounts(c.request.Context(), neededCount)
+	if err != nil {
+		return fmt.Errorf("nothing was imported, because the ledger cannot show that the accounts exist: %w", err)
+	}
+	for _, row := range rows {
+		if row.Account != nil && *row.Account >= count {
+			row.problem = cmp.Or(row.problem, fmt.Errorf("account %s does not exist on this network's ledger", ledger.FormatAccount(*row.Account)))
+		}
+	}
+	return nil
 }
 
 // markRepeat gives row a problem if firstRows has key, which label describes, and otherwise adds the row's number there.
@@ -129,6 +82,9 @@ func (c *call) importHouseholds() error {
 	}
 	rows, err := readRegister(data, c.getField("encoding"))
 	c.checkRegister(rows)
+	if err == nil {
+		err = c.checkAccountsExist(rows)
+	}
 	if err := cmp.Or(err, joinProblems(rows)); err != nil {
 		return err
 	}

@@ -31,14 +31,23 @@ func (c *call) renderSettlements(data page.Data) error {
 	})
 }
 
-// readClaims returns the rows of a settlement file by account, and the file's row number of each account.
-func readClaims(contents []byte, options payout.Options) (claims []records.Claim, numbers map[uint32]int, _ error) {
+// claimSource describes the cell of a claim's reference.
+type claimSource struct {
+	rowNumber int
+	// storedNumber is set if the cell shows another text. Release 0.5.0 took it for the reference.
+	storedNumber string
+}
+
+// readClaims returns the rows of a settlement file by account, and the source of each account's row.
+func readClaims(contents []byte, options payout.Options) (claims []records.Claim, sources map[uint32]claimSource, _ error) {
+	storedNumbers := make(map[int]string)
+	options.OnFormattedReference = func(rowNumber int, number string) { storedNumbers[rowNumber] = number }
 	// The payout reader returns one text column at a time.
 	var columns [3][]payout.Row
 	for index, name := range []string{cmp.Or(options.ReferenceColumn, "reference"), "name", "bank account"} {
 		options.ReferenceColumn, options.IsTextReference = name, name == "bank account"
 		list, err := payout.ReadList(contents, options)
-		if err != nil {
+		if options.OnFormattedReference = nil; err != nil {
 			return nil, nil, err
 		}
 		for _, row := range list.Rows {
@@ -55,18 +64,18 @@ func readClaims(contents []byte, options payout.Options) (claims []records.Claim
 	if len(columns[0]) > maxClaimCount {
 		return nil, nil, fmt.Errorf("the file has %d rows, expected at most %d; split it", len(columns[0]), maxClaimCount)
 	}
-	numbers = make(map[uint32]int)
+	sources = make(map[uint32]claimSource)
 	for index, row := range columns[0] {
-		numbers[row.Recipient] = row.Number
+		sources[row.Recipient] = claimSource{row.Number, storedNumbers[row.Number]}
 		payee := office.Payee{Reference: row.Reference, Name: columns[1][index].Reference, BankAccount: columns[2][index].Reference}
 		claims = append(claims, records.Claim{Output: row.Output, Payee: payee})
 	}
 	slices.SortFunc(claims, func(a, b records.Claim) int { return cmp.Compare(a.Recipient, b.Recipient) })
-	return claims, numbers, nil
+	return claims, sources, nil
 }
 
 // compareClaims refuses a shop's reference that an earlier settlement has, and sets the Warning of a new bank account.
-func compareClaims(tx *records.Tx, claims []records.Claim, numbers map[uint32]int) error {
+func compareClaims(tx *records.Tx, claims []records.Claim, sources map[uint32]claimSource) error {
 	var repeats payout.List
 	for index := range claims {
 		claim := &claims[index]
@@ -80,11 +89,11 @@ func compareClaims(tx *records.Tx, claims []records.Claim, numbers map[uint32]in
 		} else if earlier[paidIndex].BankAccount != claim.BankAccount {
 			claim.Warning = fmt.Sprintf("the bank account changes from %s to %s", earlier[paidIndex].BankAccount, claim.BankAccount)
 		}
-		reference := office.NormalizeClaimReference(claim.Reference)
+		reference, source := office.NormalizeClaimReference(claim.Reference), sources[claim.Recipient]
 		for _, other := range earlier {
-			if office.NormalizeClaimReference(other.Reference) == reference {
+			if office.NormalizeClaimReference(other.Reference) == reference || other.Reference == source.storedNumber {
 				repeats.Problems = append(repeats.Problems, payout.Problem{
-					Row: numbers[claim.Recipient], Message: fmt.Sprintf("the settlement %q has this shop's reference %s already", other.SettlementName, claim.Reference),
+					Row: source.rowNumber, Message: fmt.Sprintf("the settlement %q has this shop's reference %s already", other.SettlementName, claim.Reference),
 				})
 			}
 		}
@@ -95,14 +104,14 @@ func compareClaims(tx *records.Tx, claims []records.Claim, numbers map[uint32]in
 func (c *call) uploadSettlement() error {
 	list, contents, err := c.readStatedList()
 	var claims []records.Claim
-	var numbers map[uint32]int
+	var sources map[uint32]claimSource
 	var subject records.Subject
 	if err == nil {
-		claims, numbers, err = readClaims(contents, c.getListOptions())
+		claims, sources, err = readClaims(contents, c.getListOptions())
 	}
 	if name := c.getField("name"); err == nil {
 		err = c.update(func(tx *records.Tx) error {
-			if err := cmp.Or(payout.CheckName(name), compareClaims(tx, claims, numbers)); err != nil {
+			if err := cmp.Or(payout.CheckName(name), compareClaims(tx, claims, sources)); err != nil {
 				return err
 			}
 			id, err := tx.AddSettlement(name, claims)

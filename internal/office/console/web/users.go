@@ -138,6 +138,9 @@ func (c *call) saveUser() error {
 		} else if id == c.user.ID && user.Roles&records.RoleAdministrator == 0 {
 			return errors.New("only another administrator can take that role from you")
 		}
+		if user, err = tx.GetUser(user.Name); err != nil {
+			return err
+		}
 		return c.logEvent(tx, "set the roles of", fmt.Sprintf("%s to [%v], with the approver's key [%s]", user.Name, user.Roles, user.ApproverKey))
 	})
 	if err != nil {
