@@ -110,6 +110,7 @@ A new entry needs a line here, which `go test ./test/docs` verifies.
 - [joining-restarts](joining-restarts.md): Validators join a partly approved network restart.
 - [last-balances](last-balances.md): A state file from one survivor proves the last balances.
 - [proposals](proposals.md): Roster changes are proposals and approvals in the chain.
+- [checks-at-application](checks-at-application.md): Every validator checks a change again just before it votes for it.
 - [staged-upgrades](staged-upgrades.md): Operators stage a binary, and all validators switch at one height.
 - [fault-model-limits](fault-model-limits.md): The rule that sorts findings into bugs and limits, applied to the validators.
 

@@ -25,10 +25,21 @@ type runningValidator struct {
 	Directory string `arg:"" help:"Directory of your running validator."`
 }
 
+// openForReading returns the validator's Admin, and says so if its state may be outdated.
+func (v runningValidator) openForReading(ctx context.Context) (operator.Admin, error) {
+	admin, err := operator.NewAdmin(v.Directory)
+	if err != nil {
+		return admin, err
+	}
+	staleness, err := admin.DescribeStaleness(ctx)
+	fmt.Fprint(standardOutput, staleness)
+	return admin, err
+}
+
 type rosterShowCommand struct{ runningValidator }
 
 func (c *rosterShowCommand) Run(ctx context.Context) error {
-	admin, err := operator.NewAdmin(c.Directory)
+	admin, err := c.openForReading(ctx)
 	if err != nil {
 		return err
 	}
@@ -49,12 +60,13 @@ type rosterProposeCommand struct {
 	Parameters string            `type:"existingfile" placeholder:"FILE" help:"JSON object that overrides keys of the current protocol parameters."`
 	Roles      string            `type:"existingfile" placeholder:"FILE" help:"JSON object like roles in genesis.json, which replaces all role keys."`
 
-	SkipHistoryCheck bool `help:"Remove validators even if they may hold the last copies of old blocks."`
-	DryRun           bool `help:"Print the effect, and open nothing."`
+	SkipHistoryCheck  bool `help:"Remove validators even if they may hold the last copies of old blocks."`
+	IgnoreRoleChanges bool `help:"Keep a proposal of --roles open although the office changes role keys, as a thief of its keys could."`
+	DryRun            bool `help:"Print the effect, and open nothing."`
 }
 
 func (c *rosterProposeCommand) Run(ctx context.Context) error {
-	admin, err := operator.NewAdmin(c.Directory)
+	admin, err := c.openForReading(ctx)
 	if err != nil {
 		return err
 	}
@@ -64,7 +76,7 @@ func (c *rosterProposeCommand) Run(ctx context.Context) error {
 	}
 	proposal, err := operator.BuildProposal(ctx, roster, operator.ProposalOptions{
 		Add: c.Add, Remove: c.Remove, Stakes: c.Stake, Addresses: c.Address, SlowUplinks: c.SlowUplink,
-		ParametersPath: c.Parameters, RolesPath: c.Roles, SkipsHistoryCheck: c.SkipHistoryCheck,
+		ParametersPath: c.Parameters, RolesPath: c.Roles, SkipsHistoryCheck: c.SkipHistoryCheck, IgnoresRoleChanges: c.IgnoreRoleChanges,
 	})
 	if err != nil {
 		return err
@@ -86,7 +98,7 @@ type rosterProposalsCommand struct {
 }
 
 func (c *rosterProposalsCommand) Run(ctx context.Context) error {
-	admin, err := operator.NewAdmin(c.Directory)
+	admin, err := c.openForReading(ctx)
 	if err != nil {
 		return err
 	}

@@ -40,18 +40,28 @@ func (d *Directory) recordPresence(signers Bitmap) {
 	})
 }
 
+// ListAbsentMembers returns the members that have been silent for the absence period. Any other may still return.
+func (d *Directory) ListAbsentMembers() (absent Bitmap) {
+	g, parameters := &d.Governance, d.Roster.Parameters
+	for id := range d.Roster.occupied.All() {
+		if since := g.GetRecord(id).SilentSince; since != 0 && g.Height-since >= parameters.CountBlocks(parameters.GetAbsencePeriod()) {
+			absent.Set(id)
+		}
+	}
+	return absent
+}
+
 // proposeAbsentRemoval opens a proposal for the absent members that no proposal of the network names yet.
 func (d *Directory) proposeAbsentRemoval() {
 	g, parameters := &d.Governance, d.Roster.Parameters
-	period := parameters.GetAbsencePeriod()
-	if g.Height%parameters.CountBlocks(period/absenceChecksPerPeriod) != 0 {
+	if g.Height%parameters.CountBlocks(parameters.GetAbsencePeriod()/absenceChecksPerPeriod) != 0 {
 		return
 	}
 	proposal := new(Proposal)
-	for id := range d.Roster.occupied.All() {
-		name, silentSince := d.Roster.Members[id].Name, g.Members[id].SilentSince
+	for id := range d.ListAbsentMembers().All() {
+		name := d.Roster.Members[id].Name
 		isNamed := func(open OpenProposal) bool { return open.Author == "" && slices.Contains(open.Proposal.Remove, name) }
-		if silentSince != 0 && g.Height-silentSince >= parameters.CountBlocks(period) && !slices.ContainsFunc(g.Proposals, isNamed) {
+		if !slices.ContainsFunc(g.Proposals, isNamed) {
 			proposal.Remove = append(proposal.Remove, name)
 		}
 	}

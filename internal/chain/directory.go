@@ -112,6 +112,13 @@ func (d *Directory) GetView() View { return View{d.Roster, d.Live, d.Active, d.C
 
 // Apply verifies the actions of the block first proposed at height and round, and returns the directory after it.
 func (d *Directory) Apply(scheme Scheme, genesis *Genesis, height uint64, round uint32, actions Actions) (*Directory, error) {
+	return d.ApplyAfterExecution(scheme, genesis, height, round, actions, false)
+}
+
+// ApplyAfterExecution is Apply for a block whose transactions have changed the role keys if changesRoles is set.
+func (d *Directory) ApplyAfterExecution(
+	scheme Scheme, genesis *Genesis, height uint64, round uint32, actions Actions, changesRoles bool,
+) (*Directory, error) {
 	chainID, next := genesis.ID(), *d
 	var reporters Bitmap
 	for _, report := range actions.Reports {
@@ -147,6 +154,11 @@ func (d *Directory) Apply(scheme Scheme, genesis *Genesis, height uint64, round 
 	next.Governance.startBlock(height, d.Roster)
 	if err := next.applyMotions(scheme, chainID, d, actions); err != nil {
 		return nil, err
+	}
+	if changesRoles && d.Roster.Format >= Format6 {
+		next.Governance.closeProposals(ProposalSuperseded, func(open OpenProposal) bool {
+			return open.Proposal.Roles != nil && !open.Proposal.IgnoresRoleChanges
+		})
 	}
 	if actions.Change != nil {
 		var roster *Roster

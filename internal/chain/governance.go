@@ -55,7 +55,7 @@ const (
 	ProposalApplied
 	ProposalCancelled
 	ProposalExpired
-	ProposalSuperseded // by a conflicting roster change
+	ProposalSuperseded // by a conflicting roster change, or by the office's change of the role keys
 	ProposalObsolete   // an absent member that it removes has returned
 )
 

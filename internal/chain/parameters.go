@@ -148,6 +148,8 @@ func (p *Parameters) validateInFormat(format Format) error {
 		{p.ServiceHours.fitsSlots(p.BlockInterval), fmt.Sprintf("service_hours must be open and closed for at least %d slots each", MinServiceSlots)},
 		{p.UnconfirmedAfter > 0, "unconfirmed_after_ns must be positive"},
 		{p.CollectorCount >= 0, "collector_count must not be negative"},
+		// A 32-bit phone could not decode a value of 2^31 or more.
+		{p.CollectorCount <= MaxValidators || format < Format6, fmt.Sprintf("collector_count must be at most %d", MaxValidators)},
 		{p.MaxBlockBytes >= 1<<16 && p.MaxBlockBytes <= 1<<28, "max_block_bytes must be from 64 KiB to 256 MiB"},
 		{p.SnapshotBlocks > 0 && p.MixKeyEpochBlocks > 0, "snapshot_blocks and mix_key_epoch_blocks must be positive"},
 	} {

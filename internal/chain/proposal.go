@@ -26,7 +26,17 @@ type Proposal struct {
 	// SkipsHistoryCheck lets the proposal remove a member that falsely claims to be a last holder of old blocks. It is
 	// off by default, since a true claim would lose those blocks. See journal/format-3-review-storage.md.
 	SkipsHistoryCheck bool `json:"skips_history_check,omitempty"`
+	// IgnoresRoleChanges keeps a proposal of Roles open when the office changes the role keys, which a thief of the
+	// approvers' keys could do in every block. It is off by default, since the proposal then undoes the office's
+	// revocations. See journal/checks-at-application.md.
+	IgnoresRoleChanges bool `json:"ignores_role_changes,omitempty"`
 }
+
+// The flags of an encoded Proposal. Format 5 has only the first.
+const (
+	skipsHistoryCheckFlag = 1 << iota
+	ignoresRoleChangesFlag
+)
 
 // ParameterValues maps JSON keys of Parameters to their values.
 type ParameterValues map[string]json.RawMessage
@@ -71,7 +81,14 @@ func (p *Proposal) Append(buffer []byte) []byte {
 	if len(p.Parameters) > 0 {
 		parameters = &p.Parameters
 	}
-	buffer = wire.AppendBool(appendSetting(appendSetting(buffer, parameters), p.Roles), p.SkipsHistoryCheck)
+	var flags byte
+	if p.SkipsHistoryCheck {
+		flags |= skipsHistoryCheckFlag
+	}
+	if p.IgnoresRoleChanges {
+		flags |= ignoresRoleChangesFlag
+	}
+	buffer = append(appendSetting(appendSetting(buffer, parameters), p.Roles), flags)
 	if buffer = wire.AppendBool(buffer, p.Upgrade != nil); p.Upgrade != nil {
 		buffer = p.Upgrade.Append(buffer)
 	}
@@ -89,7 +106,9 @@ func ReadProposal(reader *wire.Reader) *Proposal {
 			reader.Fail("proposal has an empty parameter object")
 		}
 	}
-	p.Roles, p.SkipsHistoryCheck = readSetting[Roles](reader), reader.Bool()
+	p.Roles = readSetting[Roles](reader)
+	flags := reader.Bounded(skipsHistoryCheckFlag | ignoresRoleChangesFlag)
+	p.SkipsHistoryCheck, p.IgnoresRoleChanges = flags&skipsHistoryCheckFlag != 0, flags&ignoresRoleChangesFlag != 0
 	if reader.Bool() {
 		p.Upgrade = new(ReadUpgrade(reader))
 	}
@@ -171,6 +190,9 @@ func (p *Proposal) Validate(roster *Roster) error {
 	if slices.Equal(roster.Members, next.Members) && len(p.Parameters) == 0 && p.Roles == nil && p.Upgrade == nil {
 		return errors.New("the proposal changes nothing")
 	}
+	if p.IgnoresRoleChanges && (p.Roles == nil || roster.Format < Format6) {
+		return errors.New("only a proposal of role keys, in format 6 or later, can ignore the office's role changes")
+	}
 	if p.Roles != nil {
 		return p.Roles.Validate()
 	}
@@ -184,10 +206,20 @@ func FindMember(members []Member, name string) int {
 
 // conflictsWith reports whether the roster change from before to after gives p another effect than its approvers saw:
 // it changed a member, a key, a parameter, the role keys or the format that p names, or p would now give a further member a third of
-// the stake. Addresses do not count, or a member could void the approvals of its own removal.
+// the stake. An address counts only if p sets it, or a member could void the approvals of its own removal.
 func (p *Proposal) conflictsWith(before, after *Roster) bool {
 	if p.Upgrade != nil {
 		return p.Upgrade.Format <= after.Format
+	}
+	for _, update := range p.Updates {
+		if update.Address != "" && after.Format >= Format6 && getAddress(before, update.Name) != getAddress(after, update.Name) {
+			return true
+		}
+	}
+	// Format 5 did not record whether the role keys or an address changed while p was open.
+	setsAddress := slices.ContainsFunc(p.Updates, func(update MemberUpdate) bool { return update.Address != "" })
+	if before.Format < Format6 && after.Format >= Format6 && (p.Roles != nil || setsAddress) {
+		return true
 	}
 	if p.Roles != nil && before.RolesEpoch != after.RolesEpoch || !slices.Equal(p.listNamedMembers(before), p.listNamedMembers(after)) {
 		return true
@@ -204,6 +236,14 @@ func (p *Proposal) conflictsWith(before, after *Roster) bool {
 	return slices.ContainsFunc(p.listBlockingMembers(after), func(name string) bool {
 		return !slices.Contains(approved, name) && !slices.Contains(existing, name)
 	})
+}
+
+// getAddress returns the address of the member with name, or "".
+func getAddress(roster *Roster, name string) string {
+	if index := FindMember(roster.Members, name); index >= 0 {
+		return roster.Members[index].Address
+	}
+	return ""
 }
 
 // listNamedMembers returns the members of roster with a name or a key that p holds, without the fields that may change

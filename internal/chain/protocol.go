@@ -166,6 +166,9 @@ func (p Protocol) applyChange(change RosterChange, height uint64) (Protocol, err
 	if p.Upgrade != nil && change.RestartHeight == 0 {
 		return p, fmt.Errorf("only a restart can follow the upgrade to version %s", p.Upgrade.Version)
 	}
+	if p.Upgrade != nil && p.Format >= Format6 && change.Format < p.Upgrade.Format {
+		return p, fmt.Errorf("restart has format %d, expected at least %d after the upgrade to version %s", change.Format, p.Upgrade.Format, p.Upgrade.Version)
+	}
 	if p.Upgrade = change.Upgrade; p.Upgrade != nil {
 		if change.changesProtocol() || len(change.Remove)+len(change.Upsert) > 0 {
 			return p, errors.New("an upgrade cannot change anything else")

@@ -8,7 +8,7 @@ import (
 )
 
 // Invariant: after the block that holds an Upgrade, validators vote only in the restart rounds. The next restart block
-// ends that, in whichever format it starts.
+// ends that. From format 6 on, it starts the upgrade's format or a later one.
 
 const (
 	// MaxUpgradeBinaries bounds the platforms of an Upgrade.
@@ -67,7 +67,7 @@ func (u Upgrade) Validate(format Format) error {
 func (r *Roster) ComputeUpgradeStake() uint64 { return 4*r.totalStake/5 + 1 }
 
 // CheckUpgradeSigners returns an error unless signers have the stake and the mixes to continue alone. Whether they
-// still vote is for each validator to check before it offers the change, since a voter on standby is not live.
+// still vote is for each validator to check before it votes for the change, since a voter on standby is not live.
 func (d *Directory) CheckUpgradeSigners(signers Bitmap) error {
 	roster, live := d.Roster, signers.Intersect(d.Live)
 	if stake, required := roster.SumStake(signers), roster.ComputeUpgradeStake(); stake < required {

@@ -53,7 +53,9 @@ func TestUpgradeNeedsOverFourFifthsAndEndsWithARestart(t *testing.T) {
 	}
 	_, err = scheduled.Apply(chain.RosterChange{Epoch: 1, Parameters: before.Parameters}, 2, 0)
 	requireError(err, "only a restart")
-	if resumed, err := scheduled.Apply(chain.RosterChange{Epoch: 1, RestartHeight: 2, Format: chain.CurrentFormat}, 2, 0); err != nil || resumed.Upgrade != nil {
+	_, err = scheduled.Apply(chain.RosterChange{Epoch: 1, RestartHeight: 2, Format: chain.CurrentFormat}, 2, 0)
+	requireError(err, "after the upgrade")
+	if resumed, err := scheduled.Apply(chain.RosterChange{Epoch: 1, RestartHeight: 2, Format: upgrade.Format}, 2, 0); err != nil || resumed.Upgrade != nil {
 		t.Fatalf("roster after the restart is %+v; error %v", resumed, err)
 	}
 }

@@ -47,3 +47,15 @@ func TestParametersThatOverflowAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestCollectorCountFitsA32BitPhoneFromFormat6(t *testing.T) {
+	parameters := GetDefaultParameters("")
+	parameters.CollectorCount, parameters.ReplyDrain = MaxValidators+1, parameters.ReplyDrain/2
+	if oldErr, newErr := parameters.validateInFormat(Format5), parameters.validateInFormat(Format6); oldErr != nil || newErr == nil {
+		t.Fatalf("formats 5 and 6 return %v and %v, expected only the latter to refuse", oldErr, newErr)
+	}
+	expected := parameters
+	if expected.CollectorCount = MaxValidators; *parameters.FitToBlockInterval() != expected {
+		t.Fatalf("the upgrade sets %+v, expected %+v", parameters.FitToBlockInterval(), expected)
+	}
+}

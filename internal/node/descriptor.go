@@ -34,6 +34,8 @@ func (n *Node) createLookupReader() func(epoch uint32) []byte {
 	return func(epoch uint32) []byte {
 		if epoch == DescriptorEpoch {
 			return getDescriptor()
+		} else if epoch == presenceEpoch {
+			return derivePresenceToken(n.genesis.ID(), n.transport.linkKey)
 		}
 		transition, _ := n.ReadTransition(epoch)
 		return transition

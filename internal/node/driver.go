@@ -58,7 +58,6 @@ func (n *Node) runReplica(ctx context.Context) error {
 		if status := n.replicaStatus.Load(); height != announcedHeight && status.CaughtUp && status.Member {
 			announcedHeight = height
 			n.announceMixKey()
-			n.offerApprovedChange()
 			if collectGarbage := n.environment.CollectGarbage; collectGarbage != nil {
 				go collectGarbage()
 			}

@@ -19,7 +19,11 @@ const (
 	pollsPerSlot = 10
 )
 
-var errNotMember = errors.New("this validator is not a member")
+var (
+	errNotMember = errors.New("this validator is not a member")
+	errRemovedDuringRequest = errors.New("this validator is not a member any more, and cannot learn whether a block held the request before its removal; " +
+		"ask another operator")
+)
 
 type motionRequest struct {
 	motion chain.Motion
@@ -31,11 +35,17 @@ type motionResult struct {
 	err    error
 }
 
+// isRemovedAboveTip reports whether a certified roster after the last block lacks this validator. It gets no further
+// block, so its directory still lists it.
+func (n *Node) isRemovedAboveTip() bool {
+	latest := n.links.Load().Latest
+	_, isMember := latest.FindVoteKey(n.signer.PublicKey())
+	return !isMember && latest.Epoch > n.chainState.Load().Directory.Roster.Epoch
+}
+
 // submitMotion completes and signs motion, and returns once a block holds it.
 func (n *Node) submitMotion(ctx context.Context, motion chain.Motion) (openedNumber uint32, err error) {
-	// A validator that was removed while offline gets no further block, so its directory still lists it.
-	latest := n.links.Load().Latest
-	if _, isMember := latest.FindVoteKey(n.signer.PublicKey()); !isMember && latest.Epoch > n.chainState.Load().Directory.Roster.Epoch {
+	if n.isRemovedAboveTip() {
 		return 0, errNotMember
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
@@ -75,6 +85,10 @@ func (n *Node) commitMotion(ctx context.Context, motion chain.Motion) (openedNum
 	for ; err == nil; err = n.waitForPoll(ctx) {
 		directory := n.chainState.Load().Directory
 		if directory == checked {
+			// The block of the removal may still arrive, and hold the motion.
+			if n.isRemovedAboveTip() && n.isHalted() {
+				return 0, errRemovedDuringRequest
+			}
 			continue
 		}
 		self, isMember := directory.Roster.FindVoteKey(n.signer.PublicKey())
@@ -82,7 +96,7 @@ func (n *Node) commitMotion(ctx context.Context, motion chain.Motion) (openedNum
 		switch {
 		case checked != nil && record.LastMotion == motion.ID():
 			return findOpenedProposal(directory, motion, record.LastMotionHeight)
-		case !isMember:
+		case !isMember || checked == nil && n.isRemovedAboveTip():
 			return 0, errNotMember
 		case checked == nil && !n.replicaStatus.Load().CaughtUp:
 			continue

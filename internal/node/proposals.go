@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/base/jsonlimit"
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/node/rostertext"
 )
 
@@ -36,6 +38,9 @@ type ProposalStatus struct {
 	// Problem says why approvals do not suffice, as far as this validator knows.
 	Problem string `json:"problem,omitempty"`
 }
+
+var errAwaitingOthers = errors.New("it passes this validator's checks, and applies once it passes those of over two-thirds of the stake; " +
+	"if that lasts, run this command on other validators")
 
 // IsOpen reports whether members can approve the proposal.
 func (s *ProposalStatus) IsOpen() bool { return s.State == chain.ProposalOpen.String() }
@@ -77,12 +82,21 @@ func (n *Node) describeProposal(directory *chain.Directory, open chain.OpenPropo
 			status.Effect += fmt.Sprintf("%s has been silent for %s\n", name, rostertext.FormatPeriod(getDuration(governance.Height-since)))
 		}
 	}
+	if roles := open.Proposal.Roles; roles != nil {
+		system := n.ledgerState.Load().GetSystem()
+		for _, entry := range ledger.NewRoleTable(roles) {
+			if system.HasLostRole(entry.Key, entry.Roles) {
+				status.Effect += fmt.Sprintf("WARNING: key %s gets back a role that it has lost\n", entry.Key)
+			}
+		}
+	}
 	if open.Author == "" {
 		status.Effect += "Ask their operators first: whoever cuts members off from the network gains their share by this removal.\n"
 	}
 	if err == nil && status.ApprovedStake >= status.RequiredStake {
-		if _, _, err = directory.CheckProposal(open); err == nil {
-			err = cmp.Or(n.removals.getProblem(open.Number), n.checkUpgradeVoters(open))
+		var next *chain.Roster
+		if _, next, err = directory.CheckProposal(open); err == nil {
+			err = cmp.Or(n.explainWait(directory, open, next), errAwaitingOthers)
 		}
 	}
 	if err != nil {
@@ -106,7 +120,7 @@ func (n *Node) Approve(ctx context.Context, number uint32) error {
 	for poll := 0; poll < pollsPerSlot && number > directory.Governance.ProposalCount && n.waitForPoll(ctx) == nil; poll++ {
 		directory = n.chainState.Load().Directory
 	}
-	open, err := directory.Governance.GetProposal(number)
+	open, err := n.findOpenProposal(directory, number)
 	if err == nil {
 		err = n.checkApproval(directory.Roster, open.Proposal)
 	}
@@ -117,6 +131,16 @@ func (n *Node) Approve(ctx context.Context, number uint32) error {
 		return nil
 	}
 	return err
+}
+
+// findOpenProposal is chain.Governance.GetProposal, but does not deny a proposal that this validator may have missed.
+func (n *Node) findOpenProposal(directory *chain.Directory, number uint32) (chain.OpenProposal, error) {
+	open, err := directory.Governance.GetProposal(number)
+	if status := n.replicaStatus.Load(); number > directory.Governance.ProposalCount && (n.isHalted() || !status.CaughtUp || !status.Member) {
+		err = fmt.Errorf("this validator knows no proposal %d, but it has no block after %d, and the network may be further; see `mixledger status`",
+			number, directory.Governance.Height)
+	}
+	return open, err
 }
 
 // checkApproval holds the checks that blocks cannot make. Every quorum includes validators that made them.
@@ -138,7 +162,7 @@ func (n *Node) Cancel(ctx context.Context, number uint32) error {
 }
 
 func (n *Node) submitReference(ctx context.Context, kind chain.MotionKind, number uint32) error {
-	open, err := n.chainState.Load().Directory.Governance.GetProposal(number)
+	open, err := n.findOpenProposal(n.chainState.Load().Directory, number)
 	if err == nil {
 		_, err = n.submitMotion(ctx, chain.Motion{Kind: kind, Number: number, Hash: open.Hash})
 	}

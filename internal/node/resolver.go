@@ -28,11 +28,12 @@ type peerResolver struct {
 	resolved map[string][]netip.AddrPort // the last successful result for each Member.Address
 	// lanAddresses is Config.LANAddresses.
 	lanAddresses map[string]netip.AddrPort
+	changes      *changeTable
 }
 
 // resolvePeers gives the mesh the roster's addresses, after each roster change and periodically for host names.
 func (n *Node) resolvePeers(ctx context.Context) error {
-	peers := peerResolver{resolver.LookUp, n.transport.setPeers, n.logger, make(map[string][]netip.AddrPort), n.config.LANAddresses}
+	peers := peerResolver{resolver.LookUp, n.transport.setPeers, n.logger, make(map[string][]netip.AddrPort), n.config.LANAddresses, &n.changes}
 	for ctx.Err() == nil {
 		links := n.links.Load()
 		peers.updatePeers(ctx, links)
@@ -111,6 +112,7 @@ func (r *peerResolver) publishPeers(links *blocksync.Links) {
 		if address, found := r.lanAddresses[links.Members[id].Name]; found && !slices.Contains(addresses, address) {
 			addresses = append(slices.Clip(addresses), address)
 		}
+		addresses = slices.Concat(addresses, r.changes.getMoveAddresses(id, links.Members[id].LinkKey))
 		if len(addresses) > 0 {
 			peers = append(peers, mesh.Peer{ID: uint16(id), Address: addresses[0], Alternatives: addresses[1:], LinkKey: links.Members[id].LinkKey})
 		}

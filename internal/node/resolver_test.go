@@ -22,6 +22,7 @@ func TestLookupTimeoutsDoNotDelayOtherPeers(t *testing.T) {
 		var delays []time.Duration
 		start := time.Now()
 		resolver := peerResolver{
+			changes: new(changeTable),
 			resolve: func(_ context.Context, address string) ([]netip.AddrPort, error) {
 				if strings.HasPrefix(address, "v9.") {
 					return []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:7400")}, nil
@@ -51,6 +52,7 @@ func TestNamesAreResolvedSoonAfterAnOutageAtTheStart(t *testing.T) {
 		links, healedAt := blocksync.NewLinks(roster, roster, 0), time.Now().Add(2500*time.Millisecond)
 		var connectedAt time.Time
 		resolver := peerResolver{
+			changes: new(changeTable),
 			resolve: func(context.Context, string) ([]netip.AddrPort, error) {
 				if time.Now().Before(healedAt) {
 					return nil, context.DeadlineExceeded

@@ -1,152 +1,206 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/replica"
 	"github.com/bilvana/mixledger/internal/storage/history"
 )
 
-// This file offers the changes of approved proposals to the proposers.
+// Every member checks each approved proposal and each move in every slot, until a block holds it. This file makes the
+// checks that need a disk or the network, and gives the replica the changes that pass.
 //
-// Invariant: a change that removes members is offered only for offerSlots after a successful check of the history, and
-// only while blocks are being saved. It would otherwise take effect after any number of later losses.
+// Invariant: a check counts only for a few slots. The change would otherwise take effect after any number of later losses.
 
 const (
-	offerSlots = 2
-	// recheckSlots follows a failed check of a removal.
-	recheckSlots = 6
+	// checkLifetimeSlots is extended by the duration of the check, up to maxCheckExtensionSlots, so that it lasts until
+	// the next one ends.
+	checkLifetimeSlots, maxCheckExtensionSlots = 4, 10
+	// historyRecheckSlots follows a failed check of the history, which involves every member.
+	historyRecheckSlots = 3
+	// haltSlots without a block end a check of the history.
+	haltSlots = 2
 )
 
-var errHistoryUnchecked = errors.New("validators check that the remaining members keep the old blocks; if that lasts, see the author's validator")
+var (
+	errChangeUnchecked = errors.New("this validator is still checking the change; a removal makes it read its old blocks")
+	errRemovalInHalt   = errors.New("the old blocks are checked again once blocks are saved")
+)
 
-// pendingRemoval is an approved proposal that needs a check of the history.
-type pendingRemoval struct {
-	// Members have read their copies back since scrubbedSince.
-	scrubbedSince, nextCheckAt time.Time
+// changeKey names an approved proposal, or with proposal 0 the move of a member.
+type changeKey struct {
+	proposal uint32
+	mover    chain.ValidatorID
 }
 
-// removalProblems holds why each pendingRemoval is not offered, by proposal number.
-type removalProblems struct{ byNumber sync.Map }
-
-func (p *removalProblems) getProblem(number uint32) error {
-	stored, _ := p.byNumber.Load(number)
-	problem, _ := stored.(error)
-	return problem
+// changeResult is the outcome of one check. checked counts only if err is nil.
+type changeResult struct {
+	checked replica.CheckedChange
+	err     error
+	// addresses holds where each newcomer has answered, by its link key.
+	addresses map[chain.Key][]netip.AddrPort
 }
 
-type approvedChange struct {
-	open   chain.OpenProposal
-	change *chain.CertifiedChange
-	next   *chain.Roster
+// changeTable holds the latest result for each change that is being checked.
+type changeTable struct {
+	mutex   sync.Mutex
+	results map[changeKey]changeResult
 }
 
-// listApprovedChanges returns the changes that the next block may hold, with or without the need for a check of the history.
-func listApprovedChanges(directory *chain.Directory, needsCheck bool) (approved []approvedChange) {
-	for _, open := range directory.Governance.Proposals {
-		change, next, err := directory.CheckProposal(open)
-		if err == nil && needsCheck == (!open.Proposal.SkipsHistoryCheck && history.RemovesMembers(directory.Roster, next)) {
-			approved = append(approved, approvedChange{open, &chain.CertifiedChange{Change: change}, next})
+func (t *changeTable) getResult(key changeKey) changeResult {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if result, found := t.results[key]; found {
+		return result
+	}
+	return changeResult{err: errChangeUnchecked}
+}
+
+// setResult deletes the result of key if result is nil.
+func (t *changeTable) setResult(key changeKey, result *changeResult) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if delete(t.results, key); result != nil {
+		t.results[key] = *result
+	}
+}
+
+// listPassedChanges returns the moves, and then the proposals in the order of their numbers.
+func (t *changeTable) listPassedChanges() (passed []replica.CheckedChange) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	compareKeys := func(a, b changeKey) int {
+		return cmp.Or(cmp.Compare(a.proposal, b.proposal), cmp.Compare(a.mover, b.mover))
+	}
+	for _, key := range slices.SortedFunc(maps.Keys(t.results), compareKeys) {
+		if result := t.results[key]; result.err == nil {
+			passed = append(passed, result.checked)
 		}
 	}
-	return approved
+	return passed
 }
 
-// offerApprovedChange runs on the replica's goroutine after each block. It offers a change that needs no check.
-func (n *Node) offerApprovedChange() {
-	for _, approved := range listApprovedChanges(n.chainState.Load().Directory, false) {
-		if n.checkUpgradeVoters(approved.open) == nil {
-			n.replica.SubmitActions(n.getSteadyTime(), chain.Actions{Change: approved.change})
-			return
-		}
-	}
+// getMoveAddresses returns where the member id with linkKey answers while it moves. The chain may need its vote for the
+// block that holds the move.
+func (t *changeTable) getMoveAddresses(id chain.ValidatorID, linkKey chain.Key) []netip.AddrPort {
+	return t.getResult(changeKey{mover: id}).addresses[linkKey]
 }
 
-// offerRemovals checks and offers each approved removal, from this validator's turn until the proposal closes.
-func (n *Node) offerRemovals(ctx context.Context) error {
-	pending, interval := make(map[uint32]*pendingRemoval), n.genesis.Parameters.BlockInterval
+// checkChanges runs repeatCheck for each approved proposal and each move.
+func (n *Node) checkChanges(ctx context.Context) error {
+	var workers sync.WaitGroup
+	defer workers.Wait()
 	var directory *chain.Directory
-	var removals []approvedChange
+	var approved []changeKey
+	running := make(map[changeKey]chan struct{}) // closed when the worker has ended
 	for n.waitForPoll(ctx) == nil {
 		if latest := n.chainState.Load().Directory; latest != directory {
-			directory, removals = latest, listApprovedChanges(latest, true)
-		}
-		for number := range maps.Keys(pending) {
-			if !slices.ContainsFunc(removals, func(removal approvedChange) bool { return removal.open.Number == number }) {
-				delete(pending, number)
-				n.removals.byNumber.Delete(number)
-			}
-		}
-		for _, removal := range removals {
-			number := removal.open.Number
-			if pending[number] == nil {
-				rank := time.Duration(n.getCheckerRank(directory, removal.open))
-				pending[number] = &pendingRemoval{time.Now(), time.Now().Add(rank * rank * offerSlots * interval)}
-				n.removals.byNumber.Store(number, errHistoryUnchecked)
-			}
-			state := pending[number]
-			if n.isHalted() {
-				state.scrubbedSince = time.Now()
-			} else if directory == n.chainState.Load().Directory && !time.Now().Before(state.nextCheckAt) {
-				if err := n.offerRemoval(ctx, directory, removal, state.scrubbedSince); err != nil && ctx.Err() == nil {
-					n.logger.Warn("an approved proposal waits", "proposal", number, "reason", err)
-					n.removals.byNumber.Store(number, err)
-					state.nextCheckAt = time.Now().Add(recheckSlots * interval)
+			directory, approved = latest, nil
+			for _, open := range latest.Governance.Proposals {
+				if _, _, err := latest.CheckProposal(open); err == nil {
+					approved = append(approved, changeKey{proposal: open.Number})
 				}
+			}
+		}
+		maps.DeleteFunc(running, func(_ changeKey, done chan struct{}) bool { return isClosed(done) })
+		for _, key := range slices.Concat(approved, n.moves.listKeys(directory.Roster, n.getSteadyTime())) {
+			if running[key] == nil {
+				done := make(chan struct{})
+				running[key] = done
+				workers.Go(func() { defer close(done); n.repeatCheck(ctx, key) })
 			}
 		}
 	}
 	return ctx.Err()
 }
 
-// getCheckerRank returns the number of live members whose turn to check the removal comes first. A check involves every
-// member, so the author starts, and the others join at growing intervals.
-func (n *Node) getCheckerRank(directory *chain.Directory, open chain.OpenProposal) (rank int) {
-	members := directory.Roster.Members
-	first := int(open.Number % uint32(len(members)))
-	if author := chain.FindMember(members, open.Author); open.Author != "" && author >= 0 {
-		first = author
+func isClosed(done <-chan struct{}) bool {
+	select {
+	case <-done:
+		return true
+	default:
+		return false
 	}
-	for offset := range members {
-		id := (first + offset) % len(members)
-		if members[id].VoteKey == n.signer.PublicKey() {
-			break
-		} else if directory.Live.Has(chain.ValidatorID(id)) {
-			rank++
+}
+
+// findChange returns the change of key, without Responders, unless the next block may not hold it.
+func (n *Node) findChange(directory *chain.Directory, key changeKey) (checked replica.CheckedChange, proposal *chain.Proposal, found bool) {
+	if key.proposal == 0 {
+		checked, found = n.moves.getMove(directory.Roster, key.mover, n.getSteadyTime())
+		return checked, new(chain.Proposal), found
+	}
+	open, err := directory.Governance.GetProposal(key.proposal)
+	if err == nil {
+		checked.Change.Change, checked.Next, err = directory.CheckProposal(open)
+	}
+	checked.Approvers = open.Approvers
+	return checked, open.Proposal, err == nil
+}
+
+// repeatCheck publishes a result for key in each slot, until its change is applied or void.
+func (n *Node) repeatCheck(ctx context.Context, key changeKey) {
+	defer n.publishResult(ctx, key, nil)
+	interval, scrubbedSince := n.genesis.Parameters.BlockInterval, time.Now()
+	for ctx.Err() == nil {
+		startedAt, state, pause := time.Now(), n.chainState.Load(), interval
+		checked, proposal, found := n.findChange(state.Directory, key)
+		if !found || !n.replicaStatus.Load().Member {
+			return
 		}
+		result := changeResult{checked: checked}
+		if proposal.Upgrade != nil {
+			result.err = n.verifyUpgradeApproval(proposal.Upgrade, checked.Approvers.Has(state.Self))
+		} else if !proposal.SkipsHistoryCheck && history.RemovesMembers(state.Directory.Roster, checked.Next) {
+			if n.isHalted() {
+				result.err, scrubbedSince = errRemovalInHalt, time.Now()
+			} else if result.err = n.history.CheckRoster(ctx, checked.Next, state.Directory.ListAbsentMembers(), scrubbedSince); result.err != nil {
+				pause *= historyRecheckSlots
+			}
+		}
+		if state.Directory.CheckContinuity(checked.Next, chain.Presence{Voters: n.replicaStatus.Load().Voters}) != nil {
+			result.checked.Responders, result.addresses = n.probeNewcomers(ctx, state.Directory.Roster, checked.Next)
+		}
+		if checked.Expiry.IsZero() {
+			result.checked.Expiry = n.getSteadyTime().Add(checkLifetimeSlots*interval + min(time.Since(startedAt), maxCheckExtensionSlots*interval))
+		}
+		n.publishResult(ctx, key, &result)
+		_ = waitForDuration(ctx, time.Until(startedAt.Add(pause))) // The loop's condition handles the error.
 	}
-	return rank
+}
+
+func (n *Node) publishResult(ctx context.Context, key changeKey, result *changeResult) {
+	previous := n.changes.getResult(key)
+	n.changes.setResult(key, result)
+	if result != nil && result.err != nil && ctx.Err() == nil && (previous.err == nil || previous.err.Error() != result.err.Error()) {
+		n.logger.Warn("an approved proposal waits", "proposal", key.proposal, "reason", result.err)
+	}
+	if key.proposal == 0 && !maps.EqualFunc(previous.addresses, n.changes.getResult(key).addresses, slices.Equal) {
+		signal(n.rosterChanged).notify()
+	}
+	_ = n.callReplica(ctx, func(now time.Time) { n.replica.SetCheckedChanges(now, n.changes.listPassedChanges()) }) // It fails only after ctx ends.
+}
+
+// explainWait returns why the approved proposal open, which leads to next, does not apply in this validator's view, or nil.
+func (n *Node) explainWait(directory *chain.Directory, open chain.OpenProposal, next *chain.Roster) error {
+	result, roster, voters := n.changes.getResult(changeKey{proposal: open.Number}), directory.Roster, n.replicaStatus.Load().Voters
+	if stake := roster.SumStake(open.Approvers.Intersect(voters)); open.Proposal.Upgrade != nil && !roster.IsQuorum(stake) {
+		return fmt.Errorf("the approvers that vote hold stake %d of %d, which is no quorum", stake, roster.TotalStake())
+	}
+	if result.err != nil {
+		return result.err
+	}
+	return directory.CheckContinuity(next, chain.Presence{Voters: voters, Responders: result.checked.Responders})
 }
 
 func (n *Node) isHalted() bool {
-	return time.Since(*n.committedAt.Load()) > offerSlots*n.genesis.Parameters.BlockInterval
-}
-
-// offerRemoval checks the history, and then offers the change for offerSlots.
-func (n *Node) offerRemoval(ctx context.Context, directory *chain.Directory, removal approvedChange, scrubbedSince time.Time) error {
-	// The check counts unreachable members as lost, and any validator may make it. One broken link must not pass it.
-	for id := range directory.Live.Subtract(n.watcher.GetReachable()).All() {
-		key := directory.Roster.Members[id].VoteKey
-		if _, stays := removal.next.FindVoteKey(key); !stays && key != n.signer.PublicKey() {
-			return fmt.Errorf("this validator cannot ask %s, which is live, what it holds of the old blocks", directory.Roster.Members[id].Name)
-		}
-	}
-	if err := n.history.CheckRoster(ctx, removal.next, scrubbedSince); err != nil || n.isHalted() {
-		return err
-	}
-	if err := n.submitActions(ctx, chain.Actions{Change: removal.change}); err != nil {
-		return err
-	}
-	for range offerSlots * pollsPerSlot {
-		if n.waitForPoll(ctx) != nil || n.chainState.Load().Directory.Roster != directory.Roster {
-			break
-		}
-	}
-	return n.callReplica(ctx, func(time.Time) { n.replica.WithdrawChange(removal.change) })
+	return time.Since(*n.committedAt.Load()) > haltSlots*n.genesis.Parameters.BlockInterval
 }

@@ -101,23 +101,32 @@ func (n *Node) checkUpgradeStaged(upgrade *chain.Upgrade) error {
 	return nil
 }
 
-// checkUpgradeVoters returns an error if open is an upgrade whose approvers could not certify its restart block now.
-func (n *Node) checkUpgradeVoters(open chain.OpenProposal) error {
-	if open.Proposal.Upgrade == nil {
-		return nil
+// verifyUpgradeApproval returns an error unless this validator has approved upgrade and holds an intact binary of it.
+func (n *Node) verifyUpgradeApproval(upgrade *chain.Upgrade, isApprover bool) error {
+	if !isApprover {
+		return errors.New("this validator has not staged the release, so only the approvers check it")
 	}
-	state := n.chainState.Load()
-	members, _ := n.listMembers(state.Directory, state.Self, n.replicaStatus.Load())
-	var stake uint64
-	for _, member := range members {
-		if open.Approvers.Has(member.ID) && (member.State == MemberVoting || member.State == MemberDegraded) {
-			stake += member.Stake
+	n.upgrader.mutex.Lock()
+	defer n.upgrader.mutex.Unlock()
+	_, err := n.upgrader.store.VerifyStaged(upgrade)
+	return err
+}
+
+// withdrawUnstagedApprovals withdraws this validator's approval of each upgrade whose binary it has lost, as by a restore.
+// The approvals then count only members that can switch, and the others see who must stage it again.
+func (n *Node) withdrawUnstagedApprovals(ctx context.Context) error {
+	for waitForDuration(ctx, n.genesis.Parameters.BlockInterval) == nil {
+		state, status := n.chainState.Load(), n.replicaStatus.Load()
+		for _, open := range state.Directory.Governance.Proposals {
+			if status.Member && status.CaughtUp && open.Approvers.Has(state.Self) {
+				if problem := n.checkUpgradeStaged(open.Proposal.Upgrade); problem != nil {
+					n.logger.Warn("withdrawing the approval of an upgrade", "proposal", open.Number, "reason", problem)
+					_ = n.Withdraw(ctx, open.Number) // The next slot repeats it.
+				}
+			}
 		}
 	}
-	if roster := state.Directory.Roster; !roster.IsQuorum(stake) {
-		return fmt.Errorf("the approvers that vote hold stake %d of %d, which is no quorum", stake, roster.TotalStake())
-	}
-	return nil
+	return ctx.Err()
 }
 
 // handleStage stages a binary of the scheduled upgrade, or else of an open proposal. The validator itself stores and

@@ -1,9 +1,11 @@
 package node_test
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,27 +16,64 @@ import (
 	"github.com/bilvana/mixledger/internal/node/release"
 )
 
+// emptyUpgrade names an empty file as its binary.
+var emptyUpgrade = &chain.Upgrade{Version: "9", Format: chain.CurrentFormat + 1, Binaries: []chain.Hash{sha256.Sum256(nil)}}
+
+// stageEmptyUpgrade stages and approves emptyUpgrade on a validator, and returns the path of the binary. A directory
+// with the name of the active binary keeps the validator from leaving the test to run it.
+func stageEmptyUpgrade(n *inprocess.Network, number uint32, index int) (path string) {
+	directory, name := filepath.Join(n.Validators[index].Directory, release.Directory), fmt.Sprintf("format-%d-%s", emptyUpgrade.Format, emptyUpgrade.Binaries[0])
+	path = filepath.Join(directory, "staged-"+name)
+	n.RequireNoError(os.MkdirAll(filepath.Join(directory, name), 0o700))
+	n.RequireNoError(os.WriteFile(path, nil, 0o600))
+	n.ApproveProposal(number, index)
+	return path
+}
+
+func waitForScheduledUpgrade(n *inprocess.Network) {
+	for index := range n.Validators {
+		expected := "upgrading"
+		if index == len(n.Validators)-1 {
+			expected = "upgrade required"
+		}
+		n.WaitForStatus(index, "the switch", func(status node.Status) bool { return strings.HasPrefix(status.Problem, expected) })
+	}
+}
+
 func TestUpgradeWaitsUntilItsRunningApproversAreAQuorum(t *testing.T) {
 	inprocess.Run(t, 6, func(t *testing.T, n *inprocess.Network) {
-		upgrade := &chain.Upgrade{Version: "9", Format: chain.CurrentFormat + 1, Binaries: []chain.Hash{{1}}}
-		number, err := n.GetAdmin(0).Propose(t.Context(), chain.Proposal{Upgrade: upgrade})
-		n.RequireNoError(err)
+		number := n.OpenProposal(0, chain.Proposal{Upgrade: emptyUpgrade})
 		for _, index := range []int{4, 3, 2, 1, 0} {
-			// The file is damaged, so no validator leaves the test to run it.
-			directory := filepath.Join(n.Validators[index].Directory, release.Directory)
-			n.RequireNoError(os.Mkdir(directory, 0o700))
-			n.RequireNoError(os.WriteFile(filepath.Join(directory, fmt.Sprintf("staged-format-%d-%s", upgrade.Format, upgrade.Binaries[0])), nil, 0o600))
-			if n.RequireNoError(n.GetAdmin(index).Approve(t.Context(), number)); index == 4 {
+			if stageEmptyUpgrade(n, number, index); index == 4 {
 				n.StopValidators(index)
 			}
 		}
 		time.Sleep(30 * time.Second)
-		if proposal, err := n.GetAdmin(0).GetProposal(t.Context(), number); err != nil || !strings.Contains(proposal.Problem, "stake 4 of 6") {
-			t.Fatalf("proposal is %+v, error %v; expected it to wait for a voting quorum", proposal, err)
+		if proposal := n.GetProposal(0, number); !strings.Contains(proposal.Problem, "stake 4 of 6") {
+			t.Fatalf("proposal is %+v, expected it to wait for a voting quorum", proposal)
 		}
 		n.StartValidators(4)
-		for index := range n.Validators {
-			n.WaitForStatus(index, "the advice to stage", func(status node.Status) bool { return strings.HasPrefix(status.Problem, "upgrade required") })
-		}
+		waitForScheduledUpgrade(n)
 	})
+}
+
+func TestApproverWithoutItsBinaryDoesNotCountForAnUpgrade(t *testing.T) {
+	for name, loseBinary := range map[string]func(path string) error{
+		"deleted": os.Remove, "damaged": func(path string) error { return os.WriteFile(path, []byte{1}, 0o600) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inprocess.Run(t, 6, func(t *testing.T, n *inprocess.Network) {
+				number := n.OpenProposal(0, chain.Proposal{Upgrade: emptyUpgrade})
+				n.RequireNoError(loseBinary(stageEmptyUpgrade(n, number, 4)))
+				for index := range 4 {
+					stageEmptyUpgrade(n, number, index)
+				}
+				n.WaitUntil("the withdrawal", func() bool { return slices.Contains(n.GetProposal(0, number).Missing, n.Genesis.Members[4].Name) })
+				height := n.GetStatus(0).Height
+				n.WaitForStatus(0, "further blocks", func(status node.Status) bool { return status.Height >= height+2 })
+				stageEmptyUpgrade(n, number, 4)
+				waitForScheduledUpgrade(n)
+			})
+		})
+	}
 }

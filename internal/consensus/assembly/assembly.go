@@ -29,7 +29,7 @@ type Block struct {
 func (p Parent) Assemble(
 	scheme chain.Scheme, execution *ledgerstate.Execution, actions chain.Actions, proposer chain.ValidatorID, round uint32,
 ) (*Block, error) {
-	directory, err := p.Directory.Apply(scheme, p.Genesis, execution.Height, round, actions)
+	directory, err := p.Directory.ApplyAfterExecution(scheme, p.Genesis, execution.Height, round, actions, execution.ChangesRoles)
 	if err != nil {
 		return nil, err
 	}

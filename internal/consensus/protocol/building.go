@@ -124,6 +124,35 @@ func (a *Actions) readFrom(reader *wire.Reader) {
 	*a = Actions{readPosition(reader), chain.ReadActions(reader)}
 }
 
+// MaxReadyChanges bounds Readiness.Changes.
+const MaxReadyChanges = 16
+
+// Readiness tells a round's proposer the roster changes for which the sender would prevote. It replaces the previous one.
+type Readiness struct {
+	Position
+	Changes []chain.Hash
+}
+
+// HashChange returns the element of Readiness.Changes that names change.
+func HashChange(change chain.RosterChange) chain.Hash {
+	return chain.ComputeHash("ready change", change.Append(nil))
+}
+
+// GetKind implements Message.
+func (*Readiness) GetKind() Kind { return KindReadiness }
+
+func (r *Readiness) appendTo(buffer []byte) []byte {
+	buffer = appendInteger(r.appendPosition(buffer), len(r.Changes))
+	for _, hash := range r.Changes {
+		buffer = append(buffer, hash[:]...)
+	}
+	return buffer
+}
+
+func (r *Readiness) readFrom(reader *wire.Reader) {
+	*r = Readiness{readPosition(reader), wire.ReadList(reader, MaxReadyChanges, chain.ReadHash)}
+}
+
 // Range is a run of accounts and the validator that builds their part of the block.
 type Range struct {
 	Builder chain.ValidatorID

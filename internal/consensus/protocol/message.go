@@ -46,6 +46,7 @@ const (
 	KindForkEvidence
 	// KindSummary precedes an overview.Summary, which package node handles.
 	KindSummary
+	KindReadiness
 )
 
 // Message is a pointer to one of this package's message types.
@@ -66,6 +67,7 @@ var constructors = map[Kind]func() Message{
 	KindHandoff:      func() Message { return new(Handoff) },
 	KindReport:       func() Message { return new(Report) },
 	KindActions:      func() Message { return new(Actions) },
+	KindReadiness:    func() Message { return new(Readiness) },
 	KindStatus:       func() Message { return new(Status) },
 	KindProbe:        func() Message { return new(Probe) },
 	KindProbeReply:   func() Message { return new(ProbeReply) },

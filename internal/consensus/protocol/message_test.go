@@ -30,6 +30,7 @@ func listExamples() []Message {
 		&Handoff{position, 3, 1, 2, data},
 		&Report{position, chain.Bitmap{2}, chain.Signature{3}, true},
 		&Actions{position, actions},
+		&Readiness{position, []chain.Hash{{1}, {2}}},
 		&Status{position, 1, true, false, SnapshotOffer{240, 1000, 1, chain.Hash{3}}, []*Vote{vote}, []*Certificate{certificate}, 1 << 40, ResumedChain{200, chain.Hash{7}}, true, true},
 		&ForkEvidence{chain.BlockProof{Header: chain.Header{Height: 299}}, chain.BlockProof{Header: chain.Header{Height: 300}}, chain.HeaderExtension{Round: 1}},
 		&ProbeReply{9, 299, 301, DiskTrusted, certificate, []SignerKey{{ID: 300}}, true, true},

@@ -42,6 +42,9 @@ type guard struct {
 	resumed      protocol.ResumedChain
 	resumedEpoch uint32
 
+	// checkedChanges is from SetCheckedChanges.
+	checkedChanges []CheckedChange
+
 	permission             permission // at the latest update
 	nextProbe, announcedAt time.Time
 	wasVoting              bool
@@ -81,7 +84,12 @@ func (g *guard) isEligible() bool {
 
 // mayRestart reports whether the validator takes part in the restart rounds of the current height.
 func (g *guard) mayRestart() bool {
-	return g.self != noValidator && g.signer.MayRestart() && g.isCaughtUp()
+	return g.self != noValidator && g.signer.MayRestart() && g.isCaughtUp() && !g.needsLaterRelease()
+}
+
+// needsLaterRelease reports whether the chain has scheduled an upgrade, which this program's restart block would cancel.
+func (g *guard) needsLaterRelease() bool {
+	return g.roster.Upgrade != nil && g.roster.Upgrade.Format > chain.CurrentFormat
 }
 
 func (g *guard) hasOperatorApproval() bool { return g.mayRestart() && !g.signer.HasJoined() }

@@ -14,6 +14,7 @@ import (
 // the transactions.
 type handoffSender struct {
 	*roundInfo
+	guard   *guard
 	mempool *mempool.Mempool
 	actions *mempool.PendingActions
 
@@ -21,6 +22,7 @@ type handoffSender struct {
 	hasSentActions  bool
 	sentReport      *chain.Bitmap
 	sentHopReport   *chain.Bitmap
+	sentReadiness   []chain.Hash
 	announcedDelay  time.Duration
 	plannedAt       time.Time // when the plan arrived
 	// handoffs holds the fragments of each range, and is nil before the hand-off.
@@ -40,6 +42,7 @@ func (s *handoffSender) advance() {
 	}
 	s.sendReport()
 	s.sendHopReport()
+	s.sendReadiness()
 	if s.plan != nil && s.plannedAt.IsZero() {
 		s.plannedAt = s.clock.now
 	}

@@ -342,6 +342,8 @@ func (h *heightState) evaluateProposal(round *roundState) {
 	isValid := h.schedule.isSlotTimely(streamed.Header.Slot) && streamed.Header.Slot < streamed.Execution.ExpirySlot
 	if !isValid {
 		h.countDrop("untimely slot")
+	} else if isValid = h.guard.acceptsChange(streamed.Actions.Change); !isValid {
+		h.countDrop("unready change")
 	}
 	h.applyOutputs(h.machine.HandleProposal(round.number, streamed.Header.Hash(), tendermint.NoRound, isValid))
 }

@@ -40,7 +40,10 @@ type planner struct {
 func newPlanner(r *roundState) *planner {
 	return &planner{
 		roundInfo: r.roundInfo, builder: r.builder, relay: r.relay, capacities: make(dissemination.Capacities),
-		actions: actionCollector{roundInfo: r.roundInfo, reports: reportTable{}, hopReports: reportTable{}},
+		actions: actionCollector{
+			roundInfo: r.roundInfo, guard: r.voter.guard, reports: reportTable{}, hopReports: reportTable{},
+			readiness: make(map[chain.ValidatorID][]chain.Hash),
+		},
 	}
 }
 

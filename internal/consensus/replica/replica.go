@@ -132,8 +132,8 @@ func (r *Replica) Submit(now time.Time, transactions [][]byte) {
 	r.mempool.Submit(r.current.getMempoolContext(), transactions)
 }
 
-// SubmitActions offers mix key announcements, evidence, motions and a roster change to each proposer until a block holds
-// them or they are obsolete. Later motions or changes replace earlier ones. Reports come from SetSuspects and are ignored.
+// SubmitActions offers mix key announcements, evidence, motions and a roster change that a quorum has signed to each proposer
+// until a block holds them or they are obsolete. Later motions or changes replace earlier ones. Reports come from SetSuspects and are ignored.
 func (r *Replica) SubmitActions(now time.Time, actions chain.Actions) {
 	r.setTime(now)
 	r.actions.addActions(r.store.directory, actions)

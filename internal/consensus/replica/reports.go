@@ -16,7 +16,9 @@ type reportTable map[chain.ValidatorID]*protocol.Report
 // actionCollector gathers the actions of a new block on its proposer.
 type actionCollector struct {
 	*roundInfo
+	guard               *guard
 	reports, hopReports reportTable
+	readiness           map[chain.ValidatorID][]chain.Hash
 	actions             chain.Actions
 }
 
@@ -28,7 +30,12 @@ func (b *actionCollector) handleMessage(from chain.ValidatorID, message protocol
 		} else {
 			b.reports[from] = message
 		}
+	case *protocol.Readiness:
+		b.readiness[from] = message.Changes
 	case *protocol.Actions:
+		if needsReadiness(b.roster, message.Actions.Change) {
+			message.Actions.Change = nil
+		}
 		if b.getActionVerifier().MergeActions(&b.actions, message.Actions) != nil {
 			b.peers.ignore(from, "invalid action")
 		}
@@ -39,12 +46,13 @@ func (b *actionCollector) handleMessage(from chain.ValidatorID, message protocol
 func (b *actionCollector) selectActions() chain.Actions {
 	actions := b.actions
 	actions.Reports, actions.HopReports = b.aggregateReports(), b.aggregateHopReports()
-	if actions.Change != nil {
+	for _, actions.Change = range b.listSupportedChanges() {
 		// The change was checked alone, and a withdrawal or an epoch boundary in this block can still invalidate it.
-		if _, err := b.directory.Apply(b.config.Scheme, b.config.Genesis, b.height, uint32(b.number), actions); err != nil {
-			actions.Change = nil
+		if _, err := b.directory.Apply(b.config.Scheme, b.config.Genesis, b.height, uint32(b.number), actions); err == nil {
+			return actions
 		}
 	}
+	actions.Change = nil
 	return actions
 }
 

@@ -64,6 +64,8 @@ func (r *Replica) approveRestart(now time.Time, height uint64, attest func()) er
 	switch {
 	case h.self == noValidator:
 		return errors.New("validator is not a member of the roster")
+	case r.guard.needsLaterRelease():
+		return fmt.Errorf("the network has switched to version %s, so only that release can restart it", h.roster.Upgrade.Version)
 	case !r.guard.isCaughtUp():
 		return errors.New("validator has not caught up with more than two-thirds of the stake, which must be running")
 	case height > 0 && height <= h.roster.RestartHeight:

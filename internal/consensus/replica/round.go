@@ -129,7 +129,7 @@ func newRound(s *schedule, c components, certificates *certificateSet, candidate
 	r := &roundState{
 		roundInfo: info, server: c.server, relay: &shardRelay{roundInfo: info},
 		stream:  &streamExecutor{roundInfo: info, parsed: make(map[int]*parsedPart)},
-		handoff: &handoffSender{roundInfo: info, mempool: c.mempool, actions: &c.actions.pending},
+		handoff: &handoffSender{roundInfo: info, guard: c.guard, mempool: c.mempool, actions: &c.actions.pending},
 		voter: &voter{
 			roundInfo: info, guard: c.guard, certificates: certificates, candidates: candidates,
 			collectors: SelectCollectors(s.directory, s.height, number, s.parameters.CollectorCount),

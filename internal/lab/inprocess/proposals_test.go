@@ -77,22 +77,17 @@ func TestValidatorApprovesNoKeyWithoutAProofOfPossession(t *testing.T) {
 func TestMemberWithoutLinksChangesItsAddressAlone(t *testing.T) {
 	t.Parallel()
 	Run(t, 4, func(t *testing.T, n *Network) {
-		const movedIndex = 1 // the only middle
+		const movedIndex, address = 3, "127.0.0.9:20999" // one of two entries
 		phone, admin := n.OpenPhone(0), n.GetAdmin(movedIndex)
 		n.StopValidators(movedIndex)
-		n.ChangeRoster(setParameter("collector_count", 2), 0, 2, 3)
-		directory := n.Validators[movedIndex].Directory
-		config, err := node.LoadConfig(directory)
-		n.RequireNoError(err)
-		config.Listen = "127.0.0.9:20999"
-		n.RequireNoError(config.Save(directory))
-		n.StartValidators(movedIndex)
+		n.ChangeRoster(setParameter("collector_count", 2), 0, 1, 2)
+		n.relaunchAtAddress(movedIndex, address)
 		time.Sleep(30 * time.Second)
 		if status := n.GetStatus(movedIndex); status.Ready {
 			t.Fatal("the validator is ready at an address that the roster lacks")
 		}
 		n.RequireNoError(admin.MoveAddress(t.Context(), fmt.Sprint(devnet.LoopbackHost, ":1"))) // by mistake
-		n.RequireNoError(admin.MoveAddress(t.Context(), config.Listen))
+		n.RequireNoError(admin.MoveAddress(t.Context(), address))
 		n.WaitForStatus(movedIndex, "its votes", func(status node.Status) bool { return status.Ready })
 		n.ConfirmPayment(phone, "after", 1, 10)
 		if err := admin.MoveAddress(t.Context(), "127.0.0.9:2"); err == nil || !strings.Contains(err.Error(), "alone again in") {
@@ -125,7 +120,7 @@ func TestNetworkProposesToRemoveAStoppedMemberButNotOneThatOnlyCannotMix(t *test
 	})
 }
 
-func TestAuthorWithoutALinkToALiveMemberLeavesItsRemovalToAnotherValidator(t *testing.T) {
+func TestRemovalAppliesAlthoughItsAuthorHasNoLinkToTheMember(t *testing.T) {
 	t.Parallel()
 	Run(t, 7, func(_ *testing.T, n *Network) {
 		const authorIndex, removedIndex = 0, 6
@@ -135,7 +130,6 @@ func TestAuthorWithoutALinkToALiveMemberLeavesItsRemovalToAnotherValidator(t *te
 		}})(true)
 		n.sleepUntilSlot(4)
 		n.ApproveProposal(number, 1, 2, 3, 4, 5)
-		n.WaitUntil("the author's refusal", func() bool { return strings.Contains(n.GetProposal(authorIndex, number).Problem, "cannot ask") })
 		n.WaitForProposalState(authorIndex, number, chain.ProposalApplied)
 	})
 }
@@ -174,6 +168,27 @@ func TestAuthorThatMissesTheApplicationOfItsProposalReportsNoFalseOutcome(t *tes
 		setInboundLoss(false)
 		if err := <-result; err != nil && !strings.Contains(err.Error(), "has closed since") {
 			t.Fatalf("the applied proposal returned %v, expected its number or a reference to the outcomes", err)
+		}
+	})
+}
+
+func TestValidatorThatIsRemovedDuringARequestDoesNotCallItPending(t *testing.T) {
+	t.Parallel()
+	Run(t, 4, func(t *testing.T, n *Network) {
+		number := n.OpenProposal(0, setParameter("collector_count", 2))
+		n.ApproveProposal(number, 3)
+		n.SetIsolated(3, true)
+		n.ChangeRoster(removeMembers(n.Genesis.Members[3]), 0, 1, 2)
+		admin := n.GetAdmin(3)
+		if err := admin.Approve(t.Context(), number+1); err == nil || !strings.Contains(err.Error(), "the network may be further") {
+			t.Fatalf("the approval of a proposal that it has missed returned %v", err)
+		}
+		if staleness, err := admin.DescribeStaleness(t.Context()); err != nil || staleness == "" {
+			t.Fatalf("DescribeStaleness returned %q and %v, expected a line", staleness, err)
+		}
+		time.AfterFunc(20*time.Second, func() { n.SetIsolated(3, false) })
+		if err := admin.Withdraw(t.Context(), number); err == nil || !strings.Contains(err.Error(), "not a member") {
+			t.Fatalf("the withdrawal returned %v, expected it to report the removal", err)
 		}
 	})
 }

@@ -18,6 +18,30 @@ import (
 	"github.com/bilvana/mixledger/internal/transport/udp"
 )
 
+// damageBlockLog overwrites some of the first 20 blocks of a validator.
+func (n *Network) damageBlockLog(index int) {
+	file, err := os.OpenFile(filepath.Join(n.Validators[index].GetDataDirectory(), "blocks-00000000000000000000.log"), os.O_WRONLY, 0)
+	n.RequireNoError(err)
+	_, err = file.WriteAt(make([]byte, 8000), 17_000)
+	n.RequireNoError(errors.Join(err, file.Close()))
+}
+
+// requireIntactCopies requires that two of the validators hold every block.
+func (n *Network) requireIntactCopies(indexes ...int) {
+	n.t.Helper()
+	intactCount := 0
+	for _, index := range indexes {
+		fs, err := vfs.OpenOS(n.Validators[index].GetDataDirectory())
+		n.RequireNoError(err)
+		if store.VerifySegments(n.t.Context(), fs, func(store.SegmentReport) {}) == nil {
+			intactCount++
+		}
+	}
+	if intactCount < 2 {
+		n.t.Fatalf("%d remaining members hold every block, expected at least 2", intactCount)
+	}
+}
+
 func TestRemovalThatWasApprovedBeforeAHaltWaitsUntilTheHistoryIsRepaired(t *testing.T) {
 	const removedIndex = 3
 	parameters := chain.GetDefaultParameters("")
@@ -36,7 +60,7 @@ func TestRemovalThatWasApprovedBeforeAHaltWaitsUntilTheHistoryIsRepaired(t *test
 		}
 		number := n.OpenProposal(removedIndex, chain.Proposal{Remove: []string{n.Genesis.Members[removedIndex].Name}})
 		n.ApproveProposal(number, 0, 1, 2)
-		time.Sleep(9*time.Second - n.getSlotOffset()) // The author has checked the history, and offers the change.
+		time.Sleep(9*time.Second - n.getSlotOffset()) // The validators have checked the history.
 		n.StopValidators(0, 1)
 		renameSigningFiles("signing", "saved")
 		n.StartValidators(0, 1)
@@ -48,25 +72,11 @@ func TestRemovalThatWasApprovedBeforeAHaltWaitsUntilTheHistoryIsRepaired(t *test
 		n.StopValidators(0, 1, 2)
 		renameSigningFiles("saved", "signing")
 		for index := range removedIndex {
-			file, err := os.OpenFile(getPath(index, "blocks-00000000000000000000.log"), os.O_WRONLY, 0)
-			n.RequireNoError(err)
-			_, err = file.WriteAt(make([]byte, 8000), 17_000)
-			n.RequireNoError(err)
-			n.RequireNoError(file.Close())
+			n.damageBlockLog(index)
 		}
 		n.StartValidators(0, 1, 2)
 		n.WaitForStatus(0, "the removal", func(status node.Status) bool { return len(status.Members) == removedIndex })
-		intactCount := 0
-		for index := range removedIndex {
-			fs, err := vfs.OpenOS(getPath(index, ""))
-			n.RequireNoError(err)
-			if store.VerifySegments(t.Context(), fs, func(store.SegmentReport) {}) == nil {
-				intactCount++
-			}
-		}
-		if intactCount < 2 {
-			t.Fatalf("%d remaining members hold every block, expected at least 2", intactCount)
-		}
+		n.requireIntactCopies(0, 1, 2)
 	})
 }
 

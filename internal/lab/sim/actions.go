@@ -7,32 +7,24 @@ import (
 	"github.com/bilvana/mixledger/internal/chain/chaintest"
 )
 
-// submitRosterChange offers the next planned change to a random node, whether or not its proposal is approved.
-// As in package node, a removal is offered for two slots after a check of the history, and not during a halt.
+// submitRosterChange offers the next planned change, with the signatures of all members, to a random node. A removal
+// is offered for two slots after a check of the history.
 func (sim *simulation) submitRosterChange() {
 	roster, target := sim.checker.getRoster(), sim.pickNode()
 	changeCount := sim.checker.getLatestBlock().changeCount
-	if changeCount == len(sim.scenario.changes) || sim.healedAt == 0 && !sim.isChangeDue(roster.Epoch) {
+	if changeCount == len(sim.scenario.changes) || sim.healedAt == 0 && !sim.isChangeDue(roster.Epoch) ||
+		!sim.permitsChange(sim.scenario.changes[changeCount], sim.scenario.rosters[changeCount+1]) {
 		return
 	}
 	isRemoval, offerDuration := len(sim.scenario.changes[changeCount].Remove) > 0, 2*sim.genesis.Parameters.BlockInterval
-	if isRemoval && sim.now-sim.checker.lastBlockTime > offerDuration {
-		return
-	}
-	if isRemoval && sim.removesLastCopy(sim.scenario.rosters[changeCount+1]) {
-		sim.countEvent("removals refused")
-		return
-	}
 	change := &chain.CertifiedChange{Change: sim.scenario.changes[changeCount]}
 	change.Change.Epoch = roster.Epoch // Each restart takes an epoch too.
-	if !sim.usesProposals() {
-		change.Signers = roster.Occupied()
-		var signatures []chain.Signature
-		for id := range change.Signers.All() {
-			signatures = append(signatures, chaintest.DecodeSigner(roster.Members[id].VoteKey).Sign(change.Change.SignBytes(sim.genesis.ID())))
-		}
-		change.Signature, _ = chaintest.AdditiveScheme{}.Aggregate(signatures)
+	change.Signers = roster.Occupied()
+	var signatures []chain.Signature
+	for id := range change.Signers.All() {
+		signatures = append(signatures, chaintest.DecodeSigner(roster.Members[id].VoteKey).Sign(change.Change.SignBytes(sim.genesis.ID())))
 	}
+	change.Signature, _ = chaintest.AdditiveScheme{}.Aggregate(signatures)
 	target.submitActions(chain.Actions{Change: change})
 	if isRemoval {
 		sim.scheduleAfter(offerDuration, func() {

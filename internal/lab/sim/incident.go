@@ -20,6 +20,7 @@ const (
 	incidentAbandonedRestart          // a third starts with empty disks, approves a restart, and gets its disks back
 	incidentLostLock                  // all lose power, and the only locked validator its copy of the block
 	incidentWipeAfterRestart          // never drawn; see restartwipe.go
+	incidentDeparture                 // see departure.go
 	incidentBlackout                  // see blackout.go
 )
 
@@ -68,6 +69,8 @@ func (sim *simulation) scheduleIncident() {
 		sim.scheduleAfter(sim.drawDuration(third), sim.loseLockedBlock)
 	case incidentWipeAfterRestart:
 		sim.scheduleAfter(2*time.Second+sim.drawDuration(5*time.Second), sim.wipeAfterRestart)
+	case incidentDeparture:
+		sim.scheduleDeparture()
 	case incidentBlackout:
 		sim.scheduleBlackout()
 	}

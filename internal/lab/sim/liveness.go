@@ -26,7 +26,7 @@ const (
 // remain wrong: by one common error in half of the runs, each by its own in the rest.
 func (sim *simulation) startLivenessPhase() {
 	sim.writeTrace("liveness phase")
-	sim.healedAt = sim.now
+	sim.healedAt, sim.healedHeight = sim.now, sim.checker.getHeight()
 	sim.network.filters, sim.network.lossRate, sim.network.maxExtraDelay = nil, 0, 0
 	sim.network.partition = nil
 	areClocksSynchronized := sim.random.IntN(2) == 0
@@ -50,6 +50,9 @@ func (sim *simulation) startLivenessPhase() {
 	sim.scheduleEvery(time.Second, func() {
 		switch pending := sim.findPendingGoal(); {
 		case pending == nil:
+			if sim.hasPendingChange() {
+				sim.countEvent(eventChangeWaits)
+			}
 			sim.checkBlockLogs()
 			sim.isFinished = true
 		case sim.mayHalt && sim.now-sim.healedAt > haltObservationTime && !sim.isRecoverable():
@@ -79,11 +82,15 @@ func (sim *simulation) recordNewBlock() {
 // listHonestMembers returns the honest nodes whose key is in the latest roster.
 func (sim *simulation) listHonestMembers() (members []*node) {
 	for _, n := range sim.nodes {
-		if _, isMember := sim.checker.getRoster().FindVoteKey(n.validator.member.VoteKey); isMember && n.adversary == nil {
+		if _, isMember := sim.checker.getRoster().FindVoteKey(n.validator.member.VoteKey); isMember && n.adversary == nil && !n.isStoppedForGood {
 			members = append(members, n)
 		}
 	}
 	return members
+}
+
+func (sim *simulation) hasPendingChange() bool {
+	return sim.checker.getLatestBlock().changeCount < len(sim.scenario.changes)
 }
 
 // findPendingGoal describes the first goal of the liveness phase that is not met, or returns nil.
@@ -93,8 +100,10 @@ func (sim *simulation) findPendingGoal() error {
 		return errors.New("no new block")
 	case !sim.workload.isDrained():
 		return errors.New("a payment has not executed")
-	case sim.checker.getLatestBlock().changeCount < len(sim.scenario.changes):
+	case sim.hasPendingChange() && !sim.mayChangeWait():
 		return errors.New("a roster change has not executed")
+	case sim.scenario.incident == incidentDeparture && sim.checker.getHeight() < sim.healedHeight+departureBlockCount:
+		return errors.New("blocks have not continued after the departure")
 	case sim.scenario.hasOverload && sim.now < sim.healedAt+loadAfterHealing:
 		return errors.New("payments are still arriving")
 	}

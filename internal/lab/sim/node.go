@@ -38,6 +38,8 @@ type node struct {
 	hasDamagedDisk   bool
 	isStoppedForGood bool
 	hasReplacedDisk  bool
+	// isRecklessProposer marks an otherwise honest node that proposes and prevotes a change without any check.
+	isRecklessProposer bool
 	// isCopy means that the disk was restored file by file, and has not been trusted since.
 	isCopy bool
 	// hasUnknownIdentity means that the file system cannot show whether the disk is a copy.

@@ -18,14 +18,14 @@ const (
 )
 
 func (sim *simulation) usesProposals() bool {
-	return sim.result.Seed%2 == 1 && sim.options.script == nil && len(sim.scenario.changes) > 0
+	return sim.scenario.incident == incidentDeparture || sim.result.Seed%2 == 1 && sim.options.script == nil && len(sim.scenario.changes) > 0
 }
 
 // submitMotions lets each member act on its own view of the next planned change. It approves no other proposal, such
 // as an executed change that a lagging member has opened again.
 func (sim *simulation) submitMotions() {
 	for _, n := range sim.nodes {
-		if n.replica == nil || n.commit.Directory == nil {
+		if n.replica == nil || n.commit.Directory == nil || sim.now < sim.scenario.motionTime {
 			continue
 		}
 		directory, changeCount := n.commit.Directory, sim.checker.blocks[min(n.getHeight(), sim.checker.getHeight())].changeCount
@@ -54,6 +54,7 @@ func (sim *simulation) submitMotions() {
 			actions.Motions = append(actions.Motions, pickElement(sim.random, sim.signedMotions...))
 			if sim.random.IntN(40) == 0 {
 				actions.Change = sim.signMove(n, directory.Roster, id)
+				sim.pendingMoves = append(sim.pendingMoves, pendingMove{*actions.Change, sim.now + moveLifetime})
 			}
 		}
 		n.submitActions(actions)

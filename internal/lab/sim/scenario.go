@@ -38,12 +38,12 @@ type scenario struct {
 	stateLosses     []faultKind
 	// hasStalls selects the faults of stall.go, and operators who end a halt. Eager ones also approve at random times.
 	hasStalls, hasEagerOperators bool
-	// changeTime is when roster changes are first submitted.
-	changeTime       time.Duration
-	maxRelaunchDelay time.Duration
-	maxLatency       time.Duration
-	paymentCount     int
-	maxRowCount      int
+	// changeTime is when roster changes are first submitted, and motionTime when proposals of them are first opened.
+	changeTime, motionTime time.Duration
+	maxRelaunchDelay       time.Duration
+	maxLatency             time.Duration
+	paymentCount           int
+	maxRowCount            int
 	// burstSize is the number of payments made at once. Bursts of long lists give blocks of several download chunks.
 	burstSize int
 	// hasLongHalt partitions the network three ways from a random time until the liveness phase.

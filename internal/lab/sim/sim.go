@@ -62,6 +62,8 @@ type Options struct {
 	WipesAfterRestart bool
 	// Blackouts gives every seed a schedule of blackout.go.
 	Blackouts bool
+	// Departures gives every seed a schedule of departure.go.
+	Departures bool
 
 	// These are for tests, and do change the events. drawsNoIncident keeps a seed's independent faults, and needsIncident
 	// skips the seeds without one. script may modify the scenario and schedule events.
@@ -119,6 +121,11 @@ type simulation struct {
 	revealedHeight uint64
 	// signedMotions holds every motion so far, for replays.
 	signedMotions []chain.Motion
+	pendingMoves  []pendingMove
+	// changesHeldUntil is when the honest nodes' checks of proposals first pass.
+	changesHeldUntil time.Duration
+	// healedHeight is the height of the chain at healedAt.
+	healedHeight uint64
 	// afterNewBlock is a fault that waits for the first commit of a height.
 	afterNewBlock func()
 	// afterLock is a fault for the next honest node that precommits a block, and afterRestart for the next one that
@@ -128,10 +135,11 @@ type simulation struct {
 
 const (
 	// maxEventCount stops a run whose replicas exchange messages without end.
-	maxEventCount  = 5_000_000
-	randomStream   = 0x73696d
-	incidentStream = randomStream + 1
-	blackoutStream = randomStream + 2
+	maxEventCount   = 5_000_000
+	randomStream    = 0x73696d
+	incidentStream  = randomStream + 1
+	blackoutStream  = randomStream + 2
+	departureStream = randomStream + 3
 )
 
 // Run simulates seed and returns at the first violation or at the end of the liveness phase.
@@ -171,10 +179,13 @@ func (sim *simulation) initialize() (err error) {
 	if sim.scenario, err = generateScenario(sim.random, incidentRandom); err != nil {
 		return err
 	}
-	if sim.options.WipesAfterRestart {
+	switch isDrawn := incidentRandom != nil && !sim.options.Departures; {
+	case sim.options.WipesAfterRestart:
 		err = sim.selectWipeAfterRestart()
-	} else if sim.options.Blackouts || incidentRandom != nil && isBlackoutSeed(sim.result.Seed) {
+	case sim.options.Blackouts || isDrawn && isBlackoutSeed(sim.result.Seed):
 		err = sim.selectBlackout()
+	case sim.options.Departures || isDrawn && isDepartureSeed(sim.result.Seed):
+		err = sim.selectDeparture()
 	}
 	if err != nil {
 		return err
@@ -207,10 +218,13 @@ func (sim *simulation) initialize() (err error) {
 	sim.workload.schedulePayments()
 	sim.scheduleEvery(suspicionInterval, sim.updateSuspects)
 	sim.scheduleEvery(lookupInterval, sim.lookUpTransitions)
-	sim.scheduleEvery(resendInterval/2, sim.submitRosterChange)
+	if !sim.usesProposals() {
+		sim.scheduleEvery(resendInterval/2, sim.submitRosterChange)
+	}
 	sim.scheduleEvery(resendInterval, sim.announceMixKey)
 	if sim.usesProposals() {
 		sim.scheduleEvery(motionInterval, sim.submitMotions)
+		sim.scheduleEvery(changeCheckInterval, sim.checkChanges)
 	}
 	sim.scheduleFaults()
 	sim.scheduleIncident()

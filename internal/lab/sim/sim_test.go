@@ -30,7 +30,7 @@ func TestSeedsKeepEveryProperty(t *testing.T) {
 		"fault: stall", "fault: " + faultRestoreRecentBackup.name, "restart: blocks", "restart: pending blocks",
 		"incident: mass restore", "incident: blackout", "incident: abandoned restart", "incident: no genesis member remains", "fault: lose a locked block", "transitions looked up",
 		"inconsistent stripes", "forged shards", "equivocation by slot", "equivocation by range", "votes for a proposal",
-		"proposals: applied", "proposals: withdrawals", "proposals: moves",
+		"proposals: applied", "proposals: withdrawals", "proposals: moves", eventDeparture, eventChangeWaits, "replica drop: unready change",
 	}
 	for _, kind := range faultKinds {
 		expected = append(expected, "fault: "+kind.name)

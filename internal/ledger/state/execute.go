@@ -23,6 +23,8 @@ type Execution struct {
 	TransactionCount        int
 	// ExpirySlot is the earliest expiry of a proposal that takes effect. The block is valid only with a lower slot.
 	ExpirySlot uint64
+	// ChangesRoles reports that the transactions have changed the role keys.
+	ChangesRoles bool
 
 	changes *changeSet // nil once committed
 }
@@ -90,6 +92,7 @@ func (e *executor) finishExecution(body []byte, bodyHash chain.Hash) *Execution 
 		Height: e.summary.Height, Body: body, BodyHash: bodyHash, Results: e.results.EncodeResults(),
 		AccountRoot: e.summary.AccountRoot, SystemRoot: e.summary.SystemRoot,
 		TransactionCount: e.results.TransactionCount, ExpirySlot: e.expirySlot, changes: e.changeSet,
+		ChangesRoles: !e.state.system.HasReplacedRoles(e.state.next.protocol) && !slices.Equal(e.state.system.Roles, e.system.Roles),
 	}
 }
 

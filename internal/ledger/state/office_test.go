@@ -358,3 +358,19 @@ func TestFormat1OfficeStateIsConverted(t *testing.T) {
 	f.commitBlock()
 	f.requireOutcomes(f.signUnsigned(closure), ledger.OutcomeExpired)
 }
+
+func TestExecutionReportsOnlyTheRoleChangesOfItsTransactions(t *testing.T) {
+	f := newOfficeFixture(t, 1, 0)
+	f.commitBlock()
+	requireChange := func(expected bool, transactions ...ledger.Transaction) {
+		t.Helper()
+		execution := f.executeBatches(testMaxBodyBytes, f.checkTransactions(transactions...))
+		if f.commitExecution(execution); execution.ChangesRoles != expected {
+			t.Fatalf("ChangesRoles of block %d is %v, expected %v", execution.Height, execution.ChangesRoles, expected)
+		}
+	}
+	requireChange(true, f.signRoleChanges(ledger.RoleChange{Role: ledger.RoleApprover, Key: derivePublicKey(7)}))
+	requireChange(false)
+	f.setParent(1, chain.Protocol{Roles: &chain.Roles{Approvers: []chain.Key{derivePublicKey(8), derivePublicKey(9)}}, RolesEpoch: 1})
+	requireChange(false)
+}

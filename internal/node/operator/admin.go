@@ -36,7 +36,9 @@ type Admin struct {
 // NewAdmin returns the Admin of the validator that runs from nodeDirectory.
 func NewAdmin(nodeDirectory string) (Admin, error) {
 	config, err := node.LoadConfig(nodeDirectory)
-	return Admin{Client: http.DefaultClient, directory: nodeDirectory, address: config.AdminAddress}, err
+	// It has no proxy, which would see the admin token.
+	client := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+	return Admin{Client: client, directory: nodeDirectory, address: config.AdminAddress}, err
 }
 
 func (a Admin) call(ctx context.Context, method, path string, argument, result any) error {
@@ -102,8 +104,20 @@ func (a Admin) GetStatus(ctx context.Context) (status node.Status, err error) {
 	return status, nil
 }
 
+// DescribeStaleness returns a line if the validator's roster and proposals may not be the network's, and otherwise "".
+func (a Admin) DescribeStaleness(ctx context.Context) (string, error) {
+	status, err := a.GetStatus(ctx)
+	if err != nil || status.Ready {
+		return "", err
+	}
+	return fmt.Sprintf("This is the state after block %d, and the network may be further, since the validator is not ready: %s\n", status.Height, status.Problem), nil
+}
+
 // GetRoster returns the roster after the validator's last block.
 func (a Admin) GetRoster(ctx context.Context) (*chain.Roster, error) {
+	if _, err := a.GetStatus(ctx); err != nil {
+		return nil, err
+	}
 	var fields chain.Roster
 	if err := a.call(ctx, http.MethodGet, "/roster", nil, &fields); err != nil {
 		return nil, err

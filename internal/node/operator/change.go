@@ -22,13 +22,13 @@ type ProposalOptions struct {
 	SlowUplinks map[string]bool
 	// ParametersPath names a JSON object that overrides keys of the current parameters, and RolesPath one with
 	// all role keys. Either may be empty.
-	ParametersPath, RolesPath string
-	SkipsHistoryCheck         bool
+	ParametersPath, RolesPath             string
+	SkipsHistoryCheck, IgnoresRoleChanges bool
 }
 
 // BuildProposal returns the proposal that options describe, if it is valid in roster.
 func BuildProposal(ctx context.Context, roster *chain.Roster, options ProposalOptions) (proposal chain.Proposal, err error) {
-	proposal = chain.Proposal{Remove: options.Remove, SkipsHistoryCheck: options.SkipsHistoryCheck}
+	proposal = chain.Proposal{Remove: options.Remove, SkipsHistoryCheck: options.SkipsHistoryCheck, IgnoresRoleChanges: options.IgnoresRoleChanges}
 	for _, source := range options.Add {
 		member, err := loadCandidate(ctx, source)
 		if err != nil {

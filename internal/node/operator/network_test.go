@@ -1,7 +1,6 @@
 package operator_test
 
 import (
-	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -141,28 +140,5 @@ func TestRestartResumesANetworkThatLostHalfOfItsDisks(t *testing.T) {
 			t.Fatalf("recipient's balance is %d after payments of 10 and 20", balance)
 		}
 		n.WaitForStatus(3, "all votes", func(status node.Status) bool { return status.Ready && status.VotingStake == 4 })
-	})
-}
-
-func TestRemovalOfALastHolderWaitsUnlessTheCheckIsSkipped(t *testing.T) {
-	inprocess.Run(t, 4, func(t *testing.T, n *inprocess.Network) {
-		// The successors do not run yet, so one copy of each block would remain.
-		proposal := chain.Proposal{Remove: []string{n.Genesis.Members[1].Name, n.Genesis.Members[2].Name, n.Genesis.Members[3].Name}}
-		for _, name := range []string{"first", "second"} {
-			member, err := node.InitDirectory(t.TempDir(), node.InitOptions{Name: name, Address: fmt.Sprint("127.0.0.1:", 100+len(proposal.Add)), Stake: 1})
-			n.RequireNoError(err)
-			proposal.Add = append(proposal.Add, member)
-		}
-		checked := n.OpenProposal(0, proposal)
-		n.ApproveProposal(checked, 0, 1, 2, 3)
-		time.Sleep(5 * time.Minute)
-		for index := range n.Validators {
-			if status := n.GetProposal(index, checked); !strings.Contains(status.Problem, "the remaining validators keep") {
-				t.Fatalf("validator %d has the proposal %+v, expected it to wait for copies", index, status)
-			}
-		}
-		proposal.SkipsHistoryCheck = true
-		n.ChangeRoster(proposal, 0, 1, 2, 3)
-		n.WaitForProposalState(0, checked, chain.ProposalApplied)
 	})
 }

@@ -15,7 +15,7 @@ import (
 
 const (
 	// blockTimeout exceeds the time for which the validator lets a request wait for a block.
-	blockTimeout   = 3 * time.Minute
+	blockTimeout   = 4 * time.Minute
 	outcomeTimeout = 45 * time.Second
 	pollInterval   = 250 * time.Millisecond
 	// maxListedMembers bounds the names of members that have not approved.
@@ -24,7 +24,9 @@ const (
 
 // ListProposals returns the open proposals, and then the recently closed ones.
 func (a Admin) ListProposals(ctx context.Context) (proposals []node.ProposalStatus, err error) {
-	err = a.call(ctx, http.MethodGet, "/proposals", nil, &proposals)
+	if _, err = a.GetStatus(ctx); err == nil {
+		err = a.call(ctx, http.MethodGet, "/proposals", nil, &proposals)
+	}
 	return proposals, err
 }
 

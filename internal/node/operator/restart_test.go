@@ -17,7 +17,9 @@ func TestRestartCommandsRefuseAValidatorOfAnEarlierRelease(t *testing.T) {
 	_, describeErr := admin.DescribeRestart(t.Context())
 	approveErr := admin.ApproveRestart(t.Context(), 1)
 	_, statusErr := admin.GetStatus(t.Context())
-	for _, err := range []error{describeErr, approveErr, statusErr} {
+	_, rosterErr := admin.GetRoster(t.Context())
+	_, proposalsErr := admin.ListProposals(t.Context())
+	for _, err := range []error{describeErr, approveErr, statusErr, rosterErr, proposalsErr} {
 		if err == nil || !strings.Contains(err.Error(), "another release") {
 			t.Errorf("the command returned %v, expected a refusal", err)
 		}

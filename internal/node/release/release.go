@@ -79,7 +79,7 @@ func HashFile(path string) (chain.Hash, error) {
 	return chain.Hash(digest.Sum(nil)), err
 }
 
-// Store is the Directory of one node directory. Only one Stage or Activate may run at a time.
+// Store is the Directory of one node directory. Only one Stage, VerifyStaged or Activate may run at a time.
 type Store struct{ NodeDirectory string }
 
 func (s Store) getPath(name string) string { return filepath.Join(s.NodeDirectory, Directory, name) }
@@ -163,21 +163,31 @@ func (s Store) verifyFile(name string, expected chain.Hash) error {
 	return err
 }
 
-// Activate makes FindSuccessor return the staged binary of upgrade from now on, and deletes every other one. It deletes
-// a damaged binary too, so that the operator can stage it again.
-func (s Store) Activate(upgrade *chain.Upgrade) error {
+// VerifyStaged returns the hash of an intact staged binary of upgrade. It deletes a damaged one, so that the operator can
+// stage it again.
+func (s Store) VerifyStaged(upgrade *chain.Upgrade) (chain.Hash, error) {
 	hash, isStaged := s.findStaged(upgrade)
 	if !isStaged {
-		return fmt.Errorf("no binary of version %s is staged", upgrade.Version)
+		return hash, fmt.Errorf("no binary of version %s is staged", upgrade.Version)
+	}
+	name := buildName(stagedPrefix, upgrade.Format, hash)
+	if err := s.verifyFile(name, hash); err != nil {
+		return hash, errors.Join(err, os.Remove(s.getPath(name)))
+	}
+	return hash, nil
+}
+
+// Activate makes FindSuccessor return the binary of VerifyStaged from now on, and deletes every other one.
+func (s Store) Activate(upgrade *chain.Upgrade) error {
+	hash, err := s.VerifyStaged(upgrade)
+	if err != nil {
+		return err
 	}
 	files, err := vfs.OpenOS(s.getPath(""))
 	if err != nil {
 		return err
 	}
 	stagedName, activeName := buildName(stagedPrefix, upgrade.Format, hash), buildName("", upgrade.Format, hash)
-	if err := s.verifyFile(stagedName, hash); err != nil {
-		return errors.Join(err, files.Remove(stagedName))
-	}
 	if err := files.Rename(stagedName, activeName); err != nil {
 		return err
 	}

@@ -77,6 +77,9 @@ func DescribeProposal(roster *chain.Roster, proposal *chain.Proposal) (string, e
 	if proposal.SkipsHistoryCheck {
 		text.WriteString("WARNING: members are removed even if they hold the last copies of old blocks\n")
 	}
+	if proposal.IgnoresRoleChanges {
+		text.WriteString("WARNING: the role keys are replaced even if the office changes or revokes some meanwhile\n")
+	}
 	return text.String() + DescribeProtocolChange(roster, next), nil
 }
 
@@ -120,7 +123,7 @@ func describeShares(roster, next *chain.Roster) string {
 		}
 	}
 	if !next.IsQuorum(stayingStake) {
-		text.WriteString("WARNING: new members hold a third of the stake, so blocks stop until they run and have caught up\n")
+		text.WriteString("WARNING: new members hold a third of the stake, so the change waits until they run, and blocks stop until they have caught up\n")
 	}
 	if nextCount == 1 {
 		fmt.Fprintf(&text, "WARNING: %s alone could then halt the network\n", nextLargest.Name)

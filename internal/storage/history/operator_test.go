@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/chain/chaintest"
 	"github.com/bilvana/mixledger/internal/lab/longtest"
 	"github.com/bilvana/mixledger/internal/storage/store"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
@@ -19,14 +20,14 @@ import (
 // The tests in this file play operators' actions and mistakes.
 
 // checkRemainder asks v about the change that replaces all members but the first remainingCount.
-func (n *testNetwork) checkRemainder(v *testValidator, remainingCount int) error {
+func (n *testNetwork) checkRemainder(v *testValidator, remainingCount int, absent ...chain.ValidatorID) error {
 	members := slices.Clone(n.roster.Members)
 	for id := range n.roster.Occupied().All() {
 		if int(id) >= remainingCount {
 			members[id] = n.createMember(10)
 		}
 	}
-	return v.service.CheckRoster(n.t.Context(), newRoster(n.t, n.roster.Epoch+1, members), time.Now())
+	return v.service.CheckRoster(n.t.Context(), newRoster(n.t, n.roster.Epoch+1, members), chaintest.NewBitmap(absent...), time.Now())
 }
 
 func TestChangeAfterAShrinkIsCheckedAgainstTheHeldColumns(t *testing.T) {
@@ -430,7 +431,7 @@ func TestDeadOrCompromisedMemberCanBeRemoved(t *testing.T) {
 	}
 }
 
-func TestUnreachableMemberCanBeRemovedWhileASegmentHasTooFewCopies(t *testing.T) {
+func TestOnlyAnAbsentMemberCanBeRemovedWhileASegmentHasTooFewCopies(t *testing.T) {
 	runWithOldSegment(t, listEqualStakes(8), func(t *testing.T, n *testNetwork) {
 		n.waitForShares()
 		for _, v := range n.validators[:5] {
@@ -440,7 +441,10 @@ func TestUnreachableMemberCanBeRemovedWhileASegmentHasTooFewCopies(t *testing.T)
 			t.Error("the replacement of one of the last 3 holders is accepted")
 		}
 		n.stopValidator(n.validators[7])
-		requireNoError(t, n.checkRemainder(n.validators[0], 7))
+		if n.checkRemainder(n.validators[0], 7) == nil {
+			t.Error("the replacement of that holder is accepted during its reboot")
+		}
+		requireNoError(t, n.checkRemainder(n.validators[0], 7, 7))
 	})
 }
 
@@ -560,6 +564,6 @@ func TestRosterCheckEndsAlthoughPeersReadForManySlots(t *testing.T) {
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), 60*slotLength)
 		defer cancel()
-		requireNoError(t, n.validators[0].service.CheckRoster(ctx, newRoster(t, 1, n.roster.Members[:3]), time.Now()))
+		requireNoError(t, n.validators[0].service.CheckRoster(ctx, newRoster(t, 1, n.roster.Members[:3]), chain.Bitmap{}, time.Now()))
 	})
 }

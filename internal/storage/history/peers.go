@@ -69,7 +69,7 @@ func (s *Service) HandleMessage(from chain.ValidatorID, data []byte) {
 	if kind == kindResponse {
 		s.peers.completeCall(key, data[messageHeaderSize:])
 	} else if r, err := decodeRequest(kind, data[messageHeaderSize:]); err == nil {
-		s.queueRequest(queuedRequest{r, key})
+		s.queueRequest(queuedRequest{r, key, time.Now()})
 	}
 }
 

@@ -19,13 +19,12 @@ func RemovesMembers(current, next *chain.Roster) bool {
 	return listCommonMembers(current, next) != current.Occupied()
 }
 
-// CheckRoster returns an error if a change to the roster next removes reachable members that may hold a part of a
-// segment, and the remaining ones do not claim minRedundancy copies of it, and one copy if a third of the members lie.
+// CheckRoster returns an error if a change to the roster next removes members that may hold a part of a segment, and
+// the remaining ones do not claim minRedundancy copies of it, and one copy if a third of the members lie.
 //
-// It surveys the members anew, and they claim only what they have read back intact after scrubbedSince. Unreachable
-// members count as lost, so a removal is refused while this validator reaches no quorum: it may itself be cut off, and
-// a block would take the change once it has reconnected.
-func (s *Service) CheckRoster(ctx context.Context, next *chain.Roster, scrubbedSince time.Time) error {
+// It surveys the members anew, and they claim only what they have read back intact after scrubbedSince. An unreachable
+// member that stays counts as lost. One that leaves may hold anything, unless it is in absent.
+func (s *Service) CheckRoster(ctx context.Context, next *chain.Roster, absent chain.Bitmap, scrubbedSince time.Time) error {
 	t := s.tip.Load()
 	if !RemovesMembers(t.roster, next) {
 		return nil
@@ -35,7 +34,7 @@ func (s *Service) CheckRoster(ctx context.Context, next *chain.Roster, scrubbedS
 	if stake := t.roster.SumStake(available); !t.roster.IsQuorum(stake) {
 		return fmt.Errorf("this validator reaches members with %d of %d stake, expected more than two-thirds", stake, t.roster.TotalStake())
 	}
-	removed := available.Subtract(remaining)
+	removed := t.roster.Occupied().Subtract(absent).Union(available).Subtract(remaining)
 	if removed.Count() == 0 {
 		return nil
 	}
@@ -54,7 +53,7 @@ func (s *Service) CheckRoster(ctx context.Context, next *chain.Roster, scrubbedS
 		isSufficient := func(survey []claims) bool { return checkGroup(survey) == nil }
 		err := errScrubIncomplete
 		for errors.Is(err, errScrubIncomplete) {
-			err = s.scrubGroup(ctx, first*store.HeightsPerSegment, scrubbedSince)
+			err = s.scrubGroup(ctx, first*store.HeightsPerSegment, scrubbedSince, time.Now())
 		}
 		if err != nil {
 			return err
@@ -93,8 +92,9 @@ func (s *Service) checkRemoval(t *tip, start uint64, claimed claims, remaining, 
 			"of the history",
 			redundancy, getFirstHeight(start), getLastHeight(start), worstRedundancy, liarCount, minRedundancy)
 	case removed.Subtract(before.respondents).Count() > 0:
-		return fmt.Errorf("a validator that the change removes has not reported what it holds of blocks %d to %d",
-			getFirstHeight(start), getLastHeight(start))
+		return fmt.Errorf("a validator that the change removes has not reported what it holds of blocks %d to %d, of which the "+
+			"remaining ones keep %.2f copies; if its disk is lost, propose its removal with --skip-history-check",
+			getFirstHeight(start), getLastHeight(start), redundancy)
 	}
 	return nil
 }

@@ -81,10 +81,10 @@ func (s *Service) scrubWholeCopy(start uint64, since time.Time, pause pauseFunc)
 var errScrubIncomplete = errors.New("the scrub continues with the next call")
 
 // scrubGroup reads back whatever this validator has not read since then of the surveyed segments from start. It returns
-// errScrubIncomplete after scrubbedSurveySlots.
-func (s *Service) scrubGroup(ctx context.Context, start uint64, since time.Time) error {
+// errScrubIncomplete scrubbedSurveySlots after requestedAt.
+func (s *Service) scrubGroup(ctx context.Context, start uint64, since, requestedAt time.Time) error {
 	t, pause := s.tip.Load(), s.newIdlePause(ctx)
-	deadline := time.Now().Add(scrubbedSurveySlots * t.getSlotLength())
+	deadline := requestedAt.Add(scrubbedSurveySlots * t.getSlotLength())
 	pauseUntilDeadline := func() error {
 		if time.Now().After(deadline) {
 			return errScrubIncomplete

@@ -17,8 +17,6 @@ const (
 	maxQueuedPerPeer = 2 * maxPendingPieces
 	// maxQueuedRebuilds is small, since the requester has many other peers to ask.
 	maxQueuedRebuilds = 2
-	// maxQueuedScrubs is small, since each takes up to a slot and few operators submit removals at once.
-	maxQueuedScrubs = 2
 	// minResponseCost, in bytes, limits the requests whose responses are small.
 	minResponseCost = 1 << 10
 	// confirmedSlots is how long a scrub suffices to confirm a holding.
@@ -27,7 +25,8 @@ const (
 
 type queuedRequest struct {
 	request
-	caller callKey
+	caller   callKey
+	queuedAt time.Time
 }
 
 // requestQueue serves first the peer that has recently been served least.
@@ -100,7 +99,7 @@ func (s *Service) queueRequest(r queuedRequest) {
 	case kindConfirm:
 		queue = s.confirmQueue
 	case kindScrubbedSurvey:
-		queue, maxCount = s.scrubQueue, maxQueuedScrubs
+		queue = s.scrubQueue
 	case kindRebuild:
 		queue, maxCount = s.rebuildQueue, maxQueuedRebuilds
 	default:
@@ -131,7 +130,7 @@ func (s *Service) serveRequests(ctx context.Context, queue *requestQueue) {
 			continue
 		}
 		startedAt := time.Now()
-		response := s.buildResponse(ctx, next.request)
+		response := s.buildResponse(ctx, next)
 		if queue == s.scrubQueue {
 			queue.chargePeer(next.caller.peer, time.Since(startedAt)*chain.MaxValidators)
 		}
@@ -143,12 +142,13 @@ func (s *Service) serveRequests(ctx context.Context, queue *requestQueue) {
 	}
 }
 
-func (s *Service) buildResponse(ctx context.Context, r request) []byte {
+func (s *Service) buildResponse(ctx context.Context, r queuedRequest) []byte {
 	switch r.kind {
 	case kindSurvey:
 		return s.encodeHoldings(r.start, surveySegmentCount, s.getHolding)
 	case kindScrubbedSurvey:
-		err := s.scrubGroup(ctx, r.start, time.Now().Add(-time.Duration(r.row)*s.tip.Load().getSlotLength()))
+		// Every member asks at about the same time, so the time in the queue counts towards the scrub's.
+		err := s.scrubGroup(ctx, r.start, r.queuedAt.Add(-time.Duration(r.row)*s.tip.Load().getSlotLength()), r.queuedAt)
 		if err == nil {
 			return s.encodeHoldings(r.start, surveySegmentCount, s.readHolding)
 		} else if errors.Is(err, errScrubIncomplete) {

@@ -217,7 +217,7 @@ func TestChangeThatRemovesTheHoldersIsRefused(t *testing.T) {
 		members := slices.Clone(n.roster.Members)
 		for id := range members {
 			members[id] = n.createMember(10)
-			err := n.validators[7].service.CheckRoster(t.Context(), newRoster(t, 1, members), time.Now())
+			err := n.validators[7].service.CheckRoster(t.Context(), newRoster(t, 1, members), chain.Bitmap{}, time.Now())
 			if isRefused := id >= 4; isRefused != (err != nil) {
 				t.Fatalf("the replacement of %d members gives error %v", id+1, err)
 			}

@@ -190,7 +190,7 @@ func (s *simulation) changeMember(id chain.ValidatorID, member chain.Member) {
 			witness = v
 		}
 	}
-	if next.Occupied().Count() < 6 || witness.stop == nil || witness.service.CheckRoster(s.t.Context(), next, time.Now()) != nil {
+	if next.Occupied().Count() < 6 || witness.stop == nil || witness.service.CheckRoster(s.t.Context(), next, chain.Bitmap{}, time.Now()) != nil {
 		return
 	}
 	if s.markFaulty(&s.damaged, id, s.roster) && s.markFaulty(&s.damaged, id, next) {

@@ -24,12 +24,13 @@ type seedRange struct {
 	StallsOnly        bool   `help:"Skip the seeds without stalled heights and restarts."`
 	WipesAfterRestart bool   `help:"Give every seed one schedule: a disk is lost right after a restart block."`
 	Blackouts         bool   `help:"Give every seed a blackout of 20 or more validators."`
+	Departures        bool   `help:"Give every seed members that stop for good after a proposal's approval."`
 }
 
 type runCommand struct{ seedRange }
 
 func (c *runCommand) Run(ctx context.Context) error {
-	options := sim.Options{ForksOnly: c.ForksOnly, StallsOnly: c.StallsOnly, WipesAfterRestart: c.WipesAfterRestart, Blackouts: c.Blackouts}
+	options := sim.Options{ForksOnly: c.ForksOnly, StallsOnly: c.StallsOnly, WipesAfterRestart: c.WipesAfterRestart, Blackouts: c.Blackouts, Departures: c.Departures}
 	summary := sim.RunSeeds(ctx, c.First, c.Count, runtime.GOMAXPROCS(0), options)
 	if err := summary.WriteReport(os.Stdout); err != nil {
 		return err
@@ -45,10 +46,11 @@ type traceCommand struct {
 	ForksOnly         bool   `help:"Disable the checks of single votes and certificates."`
 	WipesAfterRestart bool   `help:"As for run."`
 	Blackouts         bool   `help:"As for run."`
+	Departures        bool   `help:"As for run."`
 }
 
 func (c *traceCommand) Run() error {
-	options := sim.Options{Trace: os.Stdout, ForksOnly: c.ForksOnly, WipesAfterRestart: c.WipesAfterRestart, Blackouts: c.Blackouts}
+	options := sim.Options{Trace: os.Stdout, ForksOnly: c.ForksOnly, WipesAfterRestart: c.WipesAfterRestart, Blackouts: c.Blackouts, Departures: c.Departures}
 	if violation := sim.Run(c.Seed, options).Violation; violation != nil {
 		return violation
 	}

@@ -50,6 +50,15 @@ var mutations = []mutation{
 	{"withdrawal has no effect", sim.ViolationProposal, []sourceEdit{
 		{"internal/chain/motion.go", "g.Proposals[index].Approvers.Clear(motion.Validator)", ""},
 	}},
+	{"change is not checked when it applies", sim.ViolationLiveness, []sourceEdit{
+		{"internal/chain/continuity.go", "!next.IsQuorum(stake)", "false"},
+	}},
+	{"voters trust the proposer's checks of a change", sim.ViolationLiveness, []sourceEdit{
+		{"internal/consensus/replica/height.go", "h.guard.acceptsChange(streamed.Actions.Change)", "true"},
+	}},
+	{"growth needs no trusted third", sim.ViolationLiveness, []sourceEdit{
+		{"internal/chain/continuity.go", "!next.IncludesHonest(stake) &&", "false &&"},
+	}},
 	{"no stale-disk guard", sim.ViolationFork, []sourceEdit{
 		{"internal/consensus/signer/signer.go", "s.GetDiskState() == protocol.DiskTrusted && ", ""},
 	}},

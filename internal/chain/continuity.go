@@ -1,0 +1,70 @@
+package chain
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// A proposal can wait for days, and a halted chain cannot undo it. So each validator compares the resulting roster with
+// the members that run when it votes for the change. Its view is its own, so this is no rule of a block's validity.
+
+// Presence is one validator's view of who would run under a later roster.
+type Presence struct {
+	// Voters holds the current members that it reaches and that can vote.
+	Voters Bitmap
+	// Responders holds the members of Roster.ListNewcomers that answer at their addresses.
+	Responders Bitmap
+}
+
+// ListNewcomers returns the members of next that r lacks, or has with other keys or another address.
+func (r *Roster) ListNewcomers(next *Roster) (newcomers Bitmap) {
+	for id := range next.occupied.All() {
+		after := &next.Members[id]
+		if !r.Has(id) || r.Members[id].VoteKey != after.VoteKey || r.Members[id].LinkKey != after.LinkKey || r.Members[id].Address != after.Address {
+			newcomers.Set(id)
+		}
+	}
+	return newcomers
+}
+
+// CheckContinuity returns an error if blocks or payments would stop under the roster next.
+func (d *Directory) CheckContinuity(next *Roster, presence Presence) error {
+	newcomers := d.Roster.ListNewcomers(next)
+	continuing := next.occupied.Subtract(newcomers)
+	voters, responders := presence.Voters.Intersect(continuing), presence.Responders.Intersect(newcomers)
+	running := voters.Union(responders)
+	missing := next.occupied.Subtract(running)
+	if stake := next.SumStake(running); !next.IsQuorum(stake) {
+		return fmt.Errorf("blocks would stop: members that run would hold stake %d of %d, expected more than two-thirds; not running at their addresses: %s",
+			stake, next.totalStake, next.formatNames(missing))
+	}
+	// A newcomer's disk is confirmed by a trusted third of the stake, or else by every member.
+	if stake := next.SumStake(voters); !next.IncludesHonest(stake) && missing != (Bitmap{}) {
+		return fmt.Errorf("blocks would stop: members that already vote would hold stake %d of %d, less than a third, so every member must run; "+
+			"not running at their addresses: %s", stake, next.totalStake, next.formatNames(missing))
+	}
+	mixes, absent := voters.Intersect(d.Live).Union(responders), d.ListAbsentMembers()
+	for layer := LayerEntry; layer <= LayerExit; layer++ {
+		// A layer that loses no member, or only absent ones, is no worse for the change.
+		members := next.GetLayerSet(layer)
+		departing := d.Roster.GetLayerSet(layer).Subtract(members.Intersect(continuing)).Subtract(absent)
+		if members.Intersect(mixes) == (Bitmap{}) && departing != (Bitmap{}) {
+			return fmt.Errorf("payments would stop: layer %d would have no running mix, only %s", layer, next.formatNames(members))
+		}
+	}
+	return nil
+}
+
+// formatNames returns the names of the first members in ids.
+func (r *Roster) formatNames(ids Bitmap) string {
+	const maxNameCount = 10
+	var names []string
+	for _, id := range slices.Collect(ids.All())[:min(ids.Count(), maxNameCount)] {
+		names = append(names, r.Members[id].Name)
+	}
+	if furtherCount := ids.Count() - len(names); furtherCount > 0 {
+		return fmt.Sprintf("%s and %d more", strings.Join(names, ", "), furtherCount)
+	}
+	return strings.Join(names, ", ")
+}

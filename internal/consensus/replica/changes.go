@@ -1,0 +1,94 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/protocol"
+)
+
+// Invariant: a validator prevotes a new block that holds a move, or the change of a proposal, only while that change
+// passes its own checks. So no proposer can skip them. A proposer includes the change only once a quorum has said that it
+// passes, and only in round 0, so validators that disagree cost at most that round.
+
+// CheckedChange is a move, or the change of an approved proposal, that has passed the checks which need a disk or the
+// network. The replica adds chain.Directory.CheckContinuity.
+type CheckedChange struct {
+	Change chain.CertifiedChange
+	// Next is the roster after Change, and Responders is as in chain.Presence.
+	Next       *chain.Roster
+	Responders chain.Bitmap
+	// Approvers is that of the proposal.
+	Approvers chain.Bitmap
+	// Expiry is the local time from which the checks no longer count.
+	Expiry time.Time
+}
+
+// SetCheckedChanges replaces the changes for which this validator may vote, the preferred one first. It retains changes.
+func (r *Replica) SetCheckedChanges(now time.Time, changes []CheckedChange) {
+	r.setTime(now)
+	r.guard.checkedChanges = changes
+	r.emit(suspectsChanged)
+	r.clock.wakeAt(now)
+}
+
+// needsReadiness reports whether change lacks the signatures of a quorum, which would have checked it. change may be nil.
+func needsReadiness(roster *chain.Roster, change *chain.CertifiedChange) bool {
+	return change != nil && !roster.IsQuorum(roster.SumStake(change.Signers))
+}
+
+// listReadyChanges returns the changes that pass all checks, and whose expiry is over margin away.
+func (g *guard) listReadyChanges(margin time.Duration) (ready []CheckedChange) {
+	for _, checked := range g.checkedChanges {
+		if checked.Change.Change.Epoch == g.roster.Epoch && g.clock.now.Add(margin).Before(checked.Expiry) &&
+			g.directory.CheckContinuity(checked.Next, chain.Presence{Voters: g.listVoters(), Responders: checked.Responders}) == nil {
+			ready = append(ready, checked)
+		}
+	}
+	return ready
+}
+
+// acceptsChange reports whether this validator may prevote a new block that holds change, which may be nil.
+func (g *guard) acceptsChange(change *chain.CertifiedChange) bool {
+	return !needsReadiness(g.roster, change) || slices.ContainsFunc(g.listReadyChanges(0), func(ready CheckedChange) bool {
+		return protocol.HashChange(ready.Change.Change) == protocol.HashChange(change.Change)
+	})
+}
+
+// sendReadiness tells the proposer the changes that this validator would prevote, unless it has already done so.
+func (s *handoffSender) sendReadiness() {
+	if s.number > 0 || !s.guard.maySign() {
+		return
+	}
+	var hashes []chain.Hash
+	for _, ready := range s.guard.listReadyChanges(s.parameters.BlockInterval) {
+		hashes = append(hashes, protocol.HashChange(ready.Change.Change))
+	}
+	if hashes = hashes[:min(len(hashes), protocol.MaxReadyChanges)]; !slices.Equal(hashes, s.sentReadiness) {
+		s.sentReadiness = hashes
+		s.outbox.send(s.proposerID, PriorityVote, &protocol.Readiness{Position: s.position, Changes: hashes})
+	}
+}
+
+// listSupportedChanges returns the changes that the block may hold if they are valid, the preferred one first.
+func (b *actionCollector) listSupportedChanges() (supported []*chain.CertifiedChange) {
+	if b.actions.Change != nil {
+		supported = append(supported, b.actions.Change)
+	}
+	for _, ready := range b.guard.listReadyChanges(0) {
+		var supporters chain.Bitmap
+		hash := protocol.HashChange(ready.Change.Change)
+		for id, hashes := range b.readiness {
+			if slices.Contains(hashes, hash) {
+				supporters.Set(id)
+			}
+		}
+		// An approver that votes and does not support the upgrade may have lost its binary.
+		holders := ready.Approvers.Subtract(b.guard.listVoters().Subtract(supporters))
+		if b.roster.IsQuorum(b.roster.SumStake(supporters)) && (ready.Change.Change.Upgrade == nil || b.directory.CheckUpgradeSigners(holders) == nil) {
+			supported = append(supported, &ready.Change)
+		}
+	}
+	return supported
+}
