@@ -38,9 +38,7 @@ If joiners need a stale approver's stake after all, their operators must approve
 
 ## Small networks
 
-`TestApprovalSurvivesPowerLossAndStopsVotes` requires a halt after two of four approve and all restart, which joining would end. Fault tests stay as they are, so below 20 members an approval that was
-read from the disk recruits nobody. Approvals of running processes do, at every size. The rest is `TestKnownIssueSavedApprovalsOfASmallRosterAreNotJoined`.
-Deleting `Signer.MayBeJoined` fixes it, and needs that test to expect blocks.
+Until 0.5.0, an approval that was read from the disk recruited nobody below 20 members, because a test required that halt. [It was a bug](bugs/saved-approvals-not-joined.md).
 
 A faulty member that claims to vote and does not can keep the others from joining, if they need its stake. The operators then complete the approval, as before.
 

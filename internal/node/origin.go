@@ -1,9 +1,9 @@
 package node
 
 import (
+	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"io"
 	"io/fs"
@@ -13,6 +13,7 @@ import (
 	"slices"
 
 	"github.com/bilvana/mixledger/internal/consensus/signer"
+	"github.com/bilvana/mixledger/internal/storage/store"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
@@ -83,7 +84,7 @@ func listFileIdentities(directory string) map[string]fileIdentity {
 func readOriginFile[T any](directory, name string) (content T, err error) {
 	data, err := os.ReadFile(filepath.Join(directory, name))
 	if err == nil {
-		err = json.Unmarshal(data, &content)
+		err = store.DecodeSmallFile(data, &content)
 	}
 	return content, err
 }
@@ -153,12 +154,8 @@ func recordOrigin(directory string, signingHeight uint64) error {
 }
 
 func saveOriginRecord(directory string, record originRecord) error {
-	saved, err := readOriginFile[originRecord](directory, originFile)
-	if err == nil && saved.HasMarker == record.HasMarker && maps.Equal(saved.Files, record.Files) {
-		return nil
-	}
-	content, err := json.Marshal(record)
-	if err != nil {
+	content, err := store.EncodeSmallFile(record)
+	if saved, _ := os.ReadFile(filepath.Join(directory, originFile)); err != nil || bytes.Equal(saved, content) {
 		return err
 	}
 	return writeFile(directory, originFile, content)
@@ -167,7 +164,11 @@ func saveOriginRecord(directory string, record originRecord) error {
 func replaceOriginMarker(directory string, data vfs.FS, signingHeight uint64) error {
 	return vfs.StreamFileAtomic(data, filepath.Base(originMarkerFile), func(file *io.OffsetWriter) error {
 		identity, _ := readFileIdentity(filepath.Join(directory, originMarkerFile+vfs.TemporarySuffix)) // CheckOrigin reports an unknown identity.
-		return json.NewEncoder(file).Encode(originMarker{identity, signingHeight})
+		content, err := store.EncodeSmallFile(originMarker{identity, signingHeight})
+		if err == nil {
+			_, err = file.Write(content)
+		}
+		return err
 	})
 }
 
@@ -178,9 +179,18 @@ func (n *Node) updateOrigin() Origin {
 	return origin
 }
 
+// isOnlyDamaged reports whether an origin file fails its checksums, which no restored one does, and the signing files
+// still have the given identities.
+func isOnlyDamaged(directory string, identities map[string]fileIdentity) bool {
+	_, recordErr := readOriginFile[originRecord](directory, originFile)
+	_, markerErr := readOriginFile[originMarker](directory, originMarkerFile)
+	return errors.Is(errors.Join(recordErr, markerErr), store.ErrCorrupt) && maps.Equal(listFileIdentities(directory), identities)
+}
+
 // recordTrustedOrigin makes the directory the original once the replica trusts its disk, and then replaces the marker
 // after each block and at the end. It stops if files are restored meanwhile, so that the next start checks them.
 func (n *Node) recordTrustedOrigin(ctx context.Context) error {
+	var identities map[string]fileIdentity
 	for isRecorded := false; ; isRecorded = true {
 		select {
 		case <-ctx.Done():
@@ -189,14 +199,14 @@ func (n *Node) recordTrustedOrigin(ctx context.Context) error {
 			}
 		case <-n.trustedTipChanged:
 		}
-		if isRecorded && n.updateOrigin().Kind == OriginCopy {
+		if isRecorded && !isOnlyDamaged(n.directory, identities) && n.updateOrigin().Kind == OriginCopy {
 			n.logger.Warn("files of the node directory have been replaced; the next start treats it as a copy")
 			return nil
 		}
 		if err := recordOrigin(n.directory, n.replicaStatus.Load().SigningHeight); err != nil || ctx.Err() != nil {
 			return cmp.Or(err, ctx.Err())
 		}
-		if !isRecorded {
+		if identities = listFileIdentities(n.directory); !isRecorded {
 			n.updateOrigin()
 		}
 	}

@@ -2,11 +2,11 @@ package node
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"io/fs"
 
 	"github.com/bilvana/mixledger/internal/mixnet/mix"
+	"github.com/bilvana/mixledger/internal/storage/store"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
@@ -22,7 +22,7 @@ type usedSlotFile struct {
 func (n *Node) loadUsedSlots() (slots mix.UsedSlots) {
 	data, err := vfs.ReadFile(n.usedSlots.fs, usedSlotFileName)
 	if err == nil {
-		err = json.Unmarshal(data, &slots)
+		err = store.DecodeSmallFile(data, &slots)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		n.logger.Warn("the record of used mix slots is unreadable, and is replaced", "file", usedSlotFileName, "error", err)
@@ -37,7 +37,7 @@ func (n *Node) saveUsedSlots(ctx context.Context) error {
 			return ctx.Err()
 		case <-n.usedSlots.changed:
 		}
-		data, err := json.Marshal(n.mixer.GetUsedSlots())
+		data, err := store.EncodeSmallFile(n.mixer.GetUsedSlots())
 		if err == nil {
 			err = vfs.WriteFileAtomic(n.usedSlots.fs, usedSlotFileName, data)
 		}

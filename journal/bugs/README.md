@@ -37,6 +37,7 @@ Each file records one fault: how it showed, its cause, and the fix with its test
 - [Network time kept a clock error for good](network-time.md)
 - [What a distant validator's API accepts reaches no block](distant-api.md)
 - [A slowdown of all validators halted the chain for good](retransmission-loop.md)
+- [A partly approved restart halted a small network](saved-approvals-not-joined.md)
 
 ## Upgrades
 
@@ -48,6 +49,8 @@ Each file records one fault: how it showed, its cause, and the fix with its test
 - [The new `restart` commands accepted a validator that still ran the old release](restart-of-old-process.md)
 - [An upgrade during an unfinished recovery of 0.2.0 halted the chain for good](upgrade-during-recovery.md)
 - [Formats 1 and 2 did not certify what four answers need](format-1-evidence.md)
+- [An upgrade counted an approver that had lost its binary](approver-without-binary.md)
+- [A network restart cancelled an applied upgrade](restart-cancels-upgrade.md)
 
 ## Storage and memory
 
@@ -58,6 +61,7 @@ Each file records one fault: how it showed, its cause, and the fix with its test
 - [Order records exhausted every validator's memory](order-record-memory.md)
 - [One unreadable sector made every start fail](unreadable-page.md)
 - [`storage verify` called an emptied signing state intact](verify-empty-state.md)
+- [One flipped bit stopped a mix, or halted the chain after a blackout](small-files-without-checksums.md)
 
 ## Roster changes and keys
 
@@ -66,6 +70,12 @@ Each file records one fault: how it showed, its cause, and the fix with its test
 - [A removed validator kept its vote key](retired-vote-key.md)
 - [A crash left a file that yields every later mix key](leftover-mix-seed.md)
 - [State of an earlier roster outlived its change](state-of-an-old-roster.md)
+- [An approved change halted the chain](change-halts-the-chain.md)
+- [A reboot of the leaving member ended the wait of its removal](reboot-ends-removal-wait.md)
+- [A proposal undid a revocation, or a corrected address](proposal-not-superseded.md)
+- [A failed move applied later](failed-move-applies.md)
+- [A huge `collector_count` stopped every 32-bit phone](collector-count-stops-phones.md)
+- [The `roster` commands answered from another release or an old state](roster-commands-read-old-state.md)
 
 ## The validator's status
 

@@ -67,11 +67,8 @@ func (g *guard) setTip(t *tip) {
 // maySign reports whether the validator may vote and propose in an ordinary round of the current height.
 func (g *guard) maySign() bool { return g.isEligible() && !g.isRestartPending() }
 
-// isDiverted reports whether only a pending restart keeps the validator from the ordinary rounds, and others may
-// join it there.
-func (g *guard) isDiverted() bool {
-	return g.isRestartPending() && g.isEligible() && g.signer.MayBeJoined()
-}
+// isDiverted reports whether only a pending restart keeps the validator from the ordinary rounds.
+func (g *guard) isDiverted() bool { return g.isRestartPending() && g.isEligible() }
 
 func (g *guard) isRestartPending() bool { return g.isInRestartRound || g.signer.IsRestartApproved() }
 

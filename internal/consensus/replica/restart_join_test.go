@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/consensus/signer"
-	"github.com/bilvana/mixledger/internal/lab/knownissue"
 )
 
 // forbidLowerRounds fails the test if a validator that has claimed a restart round votes in an ordinary one of that height.
@@ -79,19 +77,14 @@ func TestSavedApprovalsAreJoinedAfterAnotherBlackout(t *testing.T) {
 	n.requireResumed()
 }
 
-func TestKnownIssueSavedApprovalsOfASmallRosterAreNotJoined(t *testing.T) {
+func TestSavedApprovalsOfASmallRosterAreJoined(t *testing.T) {
 	t.Parallel()
 	n := startOriginals(t, 7)
 	n.runBlackout(n.nodes[1:]...)
 	n.approveDuringHalt(n.nodes[1:4]...)
 	n.runBlackout(n.nodes...)
-	var violation error
-	if n.runFor(2 * time.Minute); n.getHeight() == 2 {
-		violation = errors.New("every member runs, and the height is still 2")
-		n.approveRestart(n.nodes[1:4]...)
-		n.runToHeight(3, slotLength)
-	}
-	knownissue.ExpectFailure(t, violation)
+	n.runToHeight(3, 2*time.Minute)
+	n.requireResumed()
 }
 
 func TestJoiningKeepsABlockThatNobodySaved(t *testing.T) {

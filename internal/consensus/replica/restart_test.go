@@ -181,14 +181,18 @@ func TestApprovalSurvivesPowerLossAndStopsVotes(t *testing.T) {
 		node.relaunchWith(node.fs)
 	}
 	n.requireRefusal(n.nodes[2].ApproveRestart(n.now, 3), "has not caught up")
-	n.requireHalted()
+	n.runUntil(slotLength, "the saved approvals", func() bool {
+		status := n.nodes[3].GetStatus()
+		return status.Disk == protocol.DiskTrusted.String() && status.RestartApprovers == chain.Bitmap{0b11} && status.VotingStake == 0
+	})
 	n.requireSilentInRestart(n.nodes...)
-	if status := n.nodes[3].GetStatus(); status.RestartApprovers != (chain.Bitmap{0b11}) || status.VotingStake != 0 {
-		t.Fatalf("status is %+v, expected two approvers and no voter", status)
-	}
-	n.approveRestart(n.nodes[2])
+	// The others join, since the ordinary rounds have no quorum.
 	n.requireResumed()
-	n.requireSilentInRestart(n.nodes[3])
+	for slot := range n.votes {
+		if slot.vote.Height == 3 && slot.vote.Round <= chain.RestartRound {
+			t.Fatalf("validator %d signed %+v, expected no vote in an ordinary round of the approved height", slot.signer, slot.vote)
+		}
+	}
 	n.requireRefusal(n.nodes[3].ApproveRestart(n.now, 3), "restart is complete")
 }
 

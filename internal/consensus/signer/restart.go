@@ -20,12 +20,12 @@ func IsRestartRound(round tendermint.Round) bool { return round >= chain.Restart
 // intact validator lasts once it has saved such a round. That of a stale one ends with the process, and an unchecked
 // disk uses no saved approval, which a backup may hold too.
 func (s *Signer) ApproveRestart(height uint64) {
-	s.approvedHeight, s.hasOperatorApproval, s.isApprovalLoaded, s.state.hasJoined = height, true, false, false
+	s.approvedHeight, s.hasOperatorApproval, s.state.hasJoined = height, true, false
 }
 
 // JoinRestart gives a trusted validator the approval that a saved restart round gives, without its operator.
 func (s *Signer) JoinRestart() {
-	s.approvedHeight, s.isApprovalLoaded, s.state.hasJoined = s.tip.Height+1, false, true
+	s.approvedHeight, s.state.hasJoined = s.tip.Height+1, true
 }
 
 // HasJoined reports whether the latest approval is that of JoinRestart, also in an earlier process.
@@ -52,12 +52,6 @@ func (s *Signer) selectApprovers(roster *chain.Roster) chain.Bitmap {
 		return chain.Bitmap{}
 	}
 	return approvers
-}
-
-// MayBeJoined reports whether this validator counts towards the quorum for which others call JoinRestart. In a roster
-// below MinSupermajorityMembers, an approval of an earlier process does not, so the operators decide again.
-func (s *Signer) MayBeJoined() bool {
-	return s.hasLargeRoster() || !s.isApprovalLoaded || !s.IsRestartApproved()
 }
 
 // AttestDisk makes an unchecked disk intact for the life of the process, on the word of its operator.

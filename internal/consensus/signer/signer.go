@@ -89,8 +89,6 @@ type Signer struct {
 	hasReachedThird bool
 	// approvedHeight is the first height of the operator's approval of a restart, or 0.
 	approvedHeight uint64
-	// isApprovalLoaded means that approvedHeight was read from the disk.
-	isApprovalLoaded bool
 	// renewedHeight is the height of the latest RenewApproval, or 0.
 	renewedHeight uint64
 	// hasOperatorApproval means that the approval was given to this process, and not read from the disk. isAttested
@@ -132,7 +130,7 @@ func Open(config Config) (*Signer, error) {
 	}
 	s.config.IsCopy = config.IsCopy || s.state.record.Height < config.MinHeight
 	if record := s.state.record; !s.state.isStale && IsRestartRound(record.State.Round) {
-		s.approvedHeight, s.isApprovalLoaded = record.Height, true
+		s.approvedHeight = record.Height
 	}
 	return s, nil
 }
