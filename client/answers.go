@@ -29,6 +29,7 @@ type answerProcessor struct {
 	balance        *balanceTracker
 	packets        *packetLog
 	parts          *partTable
+	carrier        *codeCarrier
 	fork           *forkDetector
 	headers        *headerWaitList
 	history        *paymentHistory
@@ -49,7 +50,11 @@ func (a *answerProcessor) handleAnswer(packet uint64, data []byte) error {
 	if a.book.NoteUnpackFailure(packet, sent.transactions, data) {
 		return a.committer.commit()
 	}
-	return errors.Join(a.applyAndCommit(packet, func() error { return a.handlePart(sent, data) }), a.retryAnswers())
+	err := a.applyAndCommit(packet, func() error { return a.handlePart(sent, data) })
+	if err == nil && sent.group == outbox.OwnGroup {
+		a.packets.unansweredCount = 0
+	}
+	return errors.Join(err, a.retryAnswers())
 }
 
 // handlePart processes the answer to sent, which may be a first or a second part.
@@ -125,6 +130,7 @@ func (a *answerProcessor) applyAndCommit(packet uint64, apply func() error) erro
 	a.planner.freezeQuery(packet)
 	before, query := a.reader.getBalance(), a.planner.planQuery().query
 	err := apply()
+	a.carrier.settleFromIncoming(packet)
 	a.planner.noteQueryProgress(packet, query)
 	a.book.SetBalance(packet, a.balance.Proven.Amount)
 	if commitErr := a.committer.commit(); commitErr != nil {

@@ -3,6 +3,7 @@ package client
 import (
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/bilvana/mixledger/client/orderbook"
@@ -114,7 +115,8 @@ func (w *wallet) signQueryCode(getQuery func() *ledger.Query) (string, error) {
 }
 
 // AcceptReceiptCode verifies Carried.ReceiptCode against genesis, without the network, and applies it. It
-// returns the payment. That is final, unless the code was void: it then has a new Code or NeedsCode.
+// returns the payment. That is final, unless the code was void: it then has a new Code or NeedsCode. If
+// another wallet's code has paid the order, the wallet cancels its own, which then ends with ReasonAlreadyPaid.
 // For the reply to a query or a takeover it returns the zero Payment, and GetBalance has the result. If the code shows
 // that the wallet is replaced, and not the payment's outcome, it returns ErrReplaced.
 func (c *Client) AcceptReceiptCode(code string) (Payment, error) {
@@ -162,8 +164,20 @@ func (c *Client) AcceptReceiptCode(code string) (Payment, error) {
 	case target == nil:
 		return Payment{}, nil
 	}
+	if !target.IsFinal() && provesPaid(confirmation, transaction) {
+		// Another wallet's code has paid the order. No seller carries the own one, so only its cancellation ends it.
+		_ = w.orders.cancelOrder(target) // Fails only for a final order.
+	}
 	if err := w.orders.renewCode(target); err != nil {
 		return Payment{}, err
 	}
 	return w.reporter.takeSnapshot(target), nil
+}
+
+// provesPaid reports whether a verified confirmation shows that transaction has moved money.
+func provesPaid(confirmation *ledger.Confirmation, transaction ledger.Transaction) bool {
+	return slices.ContainsFunc(confirmation.Page.Sent, func(entry ledger.SentEntry) bool {
+		outcomes, verdict := entry.Match(transaction)
+		return verdict == ledger.VerdictSame && slices.Equal(outcomes, []ledger.Outcome{ledger.OutcomeConfirmed})
+	})
 }

@@ -53,7 +53,8 @@ type Carried struct {
 	Time      time.Time `json:"time,omitzero"`
 	// ProofHeight is that of the block that Time dates: the header that proved the outcome, or the payment's own block.
 	ProofHeight uint64 `json:"proof_height,omitempty"`
-	// ReceiptCode is for the payer's AcceptReceiptCode. It is set once Status is final.
+	// ReceiptCode is for the payer's AcceptReceiptCode. It is set once Status is final, unless only the incoming
+	// payments have proved an overdue code paid. The payer then needs a balance check.
 	ReceiptCode string `json:"receipt_code,omitempty"`
 }
 

@@ -97,6 +97,28 @@ func (c *codeCarrier) stageSendCounts(items []outbox.Item) {
 	}
 }
 
+// minUnansweredSends is the number of sendings that give a paid code its chance of a receipt code.
+const minUnansweredSends = 3
+
+// settleFromIncoming confirms each overdue code of a sale whose payment the wallet's received history holds. The
+// payer's history may be too long to read, or closed to a replaced key. Such a code gets no ReceiptCode.
+func (c *codeCarrier) settleFromIncoming(packet uint64) {
+	for _, code := range c.codes {
+		// Only the sale's own tag keeps a forged code from claiming another payment.
+		if !code.isOpen() || code.SendCount < minUnansweredSends || code.SaleID == "" || code.Tag != DeriveSaleTag(code.SaleID) {
+			continue
+		}
+		index := slices.IndexFunc(c.incoming.payments, func(payment IncomingPayment) bool { return payment.Tag == code.Tag && code.Matches(payment) })
+		if index >= 0 {
+			payment := c.incoming.payments[index]
+			code.Status, code.Time, code.ProofHeight = StatusConfirmed, payment.Time, payment.Height
+			c.outbox.Resolve(code.getGroup(), code.Number, packet)
+			c.markCarried(code)
+			c.dateCarried(code)
+		}
+	}
+}
+
 func (c *codeCarrier) stageCarried(code *carriedCode) {
 	c.batch.stage(formatRecordKey(carriedPrefix, code.Number), encodeRecord(&code.carriedRecord))
 }

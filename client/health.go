@@ -14,6 +14,9 @@ const rowsPerPacket = 40
 // maxOnePartAccounts is about the number of accounts up to which one answer holds a statement.
 const maxOnePartAccounts = 511
 
+// maxUnansweredRequests is the number of consecutive requests without an answer that set Health.IsUnanswered.
+const maxUnansweredRequests = 18
+
 // GetHealth returns the state of the connection and the queue.
 func (c *Client) GetHealth() Health {
 	c.wallet.mutex.Lock()
@@ -27,6 +30,7 @@ func (c *Client) GetHealth() Health {
 	needsHistory, isReplaced, isTakingOver := c.wallet.book.NeedsHistory(), c.wallet.book.IsReplaced, c.wallet.book.IsTakingOver()
 	isReading := c.wallet.latestList.isReadingList() && c.wallet.latestList.Reading.IsActive
 	accountCount := c.wallet.balance.Proven.AccountCount
+	isUnanswered := c.wallet.packets.unansweredCount >= maxUnansweredRequests
 	c.wallet.unlock()
 	status := c.connection.GetStatus()
 	health := Health{
@@ -36,10 +40,11 @@ func (c *Client) GetHealth() Health {
 		IsReplaced: isReplaced, IsTakingOver: isTakingOver, IsReadingHistory: isReading && failure == nil,
 		IsNetworkDown: status.IsNetworkDown, IsOverloaded: status.IsOverloaded, NeedsUpdate: status.NeedsUpdate, ResumesAt: status.ResumesAt,
 	}
+	health.IsUnanswered, health.IsTokenRefused = isUnanswered && status.Ready && failure == nil, status.IsTokenRefused
 	if failure != nil {
 		health.Ready, health.Problem, health.IsForked = false, failure.Error(), errors.Is(failure, ErrFork)
 		health.HasStorageFailure = errors.Is(failure, ErrStorage)
-	} else if status.Forecast != nil {
+	} else if status.Forecast != nil && !health.IsUnanswered {
 		health.Estimate = estimateCompletion(status, queuedRowCount, unsentRowCount)
 		if queuedRowCount > 0 {
 			health.Estimate += time.Duration(carriedCount) * status.Forecast.PacketInterval

@@ -33,6 +33,8 @@ type sentRequest struct {
 type packetLog struct {
 	last uint64
 	sent []*sentRequest // oldest first
+	// unansweredCount counts the wallet's own requests since the last answer to one, while the chain ran.
+	unansweredCount int
 }
 
 // beginPacket numbers the next packet.
@@ -103,6 +105,9 @@ func (b *requestBuilder) buildRequest() (request []byte) {
 		b.planner.noteSentQuery()
 	} else if len(items) > 0 {
 		request = b.parts.selectPart(b.encodeItems(items))
+	}
+	if !isHalted && (isQuery || len(items) > 0 && items[0].Group == outbox.OwnGroup) {
+		b.packets.unansweredCount++
 	}
 	b.advanceTurn(planned, isQuery)
 	return request

@@ -266,6 +266,11 @@ type Health struct {
 	NeedsUpdate bool `json:"update_needed,omitempty"`
 	// ResumesAt is set, and Ready is false, while the network is outside its service hours. It is the network time of the opening.
 	ResumesAt time.Time `json:"resumes_at,omitzero"`
+	// IsTokenRefused is true while the entries refuse the device token as expired or invalid. A registrar must renew it.
+	IsTokenRefused bool `json:"token_refused,omitempty"`
+	// IsUnanswered is true while a ready wallet's own requests get no answer for minutes. Exits treat a key that the
+	// office has replaced like that, but so does a failing network.
+	IsUnanswered bool `json:"unanswered,omitempty"`
 	// IsForked is set for good after ErrFork. Outcomes and the balance may then be those of an abandoned chain.
 	IsForked bool `json:"forked,omitempty"`
 	// IsReplaced is set while calls return ErrReplaced. After a takeover that is for good.

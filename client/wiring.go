@@ -111,7 +111,7 @@ func (w *wallet) wireDrivers(config *Config, link link) {
 	w.answers = &answerProcessor{
 		config: config, genesis: genesis, key: w.key, link: link, committer: w, batch: w.batch, callbacks: w.callbacks,
 		book: w.book, blockClock: w.blockClock, viewKeys: w.viewKeys, balance: w.balance, packets: w.packets,
-		parts: w.parts, fork: w.fork, headers: w.headers, history: w.history, latestList: w.latestList,
+		parts: w.parts, carrier: w.carrier, fork: w.fork, headers: w.headers, history: w.history, latestList: w.latestList,
 		scanner: w.scanner, carriedScanner: w.carriedScanner, reader: w.reader, planner: w.planner,
 	}
 }

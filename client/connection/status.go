@@ -16,6 +16,7 @@ const commitAllowance = 2000 * time.Millisecond
 type Status struct {
 	Connected, Ready bool
 	IsNetworkDown    bool
+	IsTokenRefused   bool
 	NeedsUpdate      bool
 	IsOverloaded     bool
 	Problem          string
@@ -80,9 +81,9 @@ func (c *Connection) GetStatus() Status {
 	case !status.ResumesAt.IsZero():
 		status.Problem = "the network is outside its service hours"
 	case !status.Connected && errors.Is(state.refusal, token.ErrExpired):
-		status.Problem = "the device token has expired; request a new one from a registrar"
+		status.IsTokenRefused, status.Problem = true, "the device token has expired; request a new one from a registrar"
 	case !status.Connected && errors.Is(state.refusal, token.ErrInvalid):
-		status.Problem = "the device token is not valid on this network"
+		status.IsTokenRefused, status.Problem = true, "the device token is not valid on this network"
 	case !status.Connected && now.Sub(state.deferredAt) < congestedSlots*c.genesis.Parameters.BlockInterval:
 		status.IsOverloaded, status.Problem = true, "the entry is overloaded"
 	case c.isNetworkDown():

@@ -110,6 +110,8 @@ func (s Snapshot) DescribeConnection() string {
 		return s.translate("connection.network_down")
 	case health.IsOverloaded:
 		return s.translate("connection.overloaded")
+	case health.IsUnanswered:
+		return s.translate("connection.unanswered")
 	case health.Problem != "" && health.Ready:
 		return s.translate("connection.degraded", health.Problem)
 	case health.Problem != "":
@@ -125,10 +127,14 @@ func (s Snapshot) DescribeConnection() string {
 	}
 }
 
-// DescribeTokenExpiry returns a reminder from the last weeks of the device token on, and otherwise nothing.
+// DescribeTokenExpiry returns a reminder from the last weeks of the device token on, or once the entries refuse
+// it, and otherwise nothing.
 func (s Snapshot) DescribeTokenExpiry() string {
 	const reminderPeriod = 30 * 24 * time.Hour
 	now := cmp.Or(s.Health.NetworkTime, time.Now()) // No entry tells its time to a phone with an expired token.
+	if s.Health.IsTokenRefused {
+		return s.translate("token_expired")
+	}
 	if s.IsCodesOnly || s.TokenExpiry.IsZero() || s.TokenExpiry.Sub(now) > reminderPeriod {
 		return ""
 	}

@@ -50,6 +50,8 @@ type saleRecord struct {
 	// IsResumed is set if a later session than the sale's collected a code. That session may be of a restored backup,
 	// whose original has seen the code paid.
 	IsResumed bool `json:"resumed,omitempty"`
+	// AcceptedCodeIDs holds the codes that had paid before their scan, and that the seller has accepted since.
+	AcceptedCodeIDs []string `json:"accepted_codes,omitempty"`
 	// CompletionNumber orders the finished sales. It is 0 until addSale has seen the sale finished.
 	CompletionNumber uint64 `json:"completion,omitempty"`
 	// CodeDigestV1 is for convertSalesV1.
@@ -97,6 +99,10 @@ type Sale struct {
 
 // IsWaitingForBuyer reports whether the sale has no payment, and is not closed.
 func (s Sale) IsWaitingForBuyer() bool { return s.Carried == nil && s.Accepted == nil && !s.IsClosed }
+
+// WasPaidBeforeScan reports a paid sale whose goods the original of a restored backup may have given. CloseSale with
+// the payer's account ends that.
+func (s Sale) WasPaidBeforeScan() bool { return s.IsPaid && s.Carried != nil && s.Carried.AlreadyPaid }
 
 func hasFailed(code client.Carried) bool {
 	return code.Status.IsFinal() && code.Status != client.StatusConfirmed
@@ -196,8 +202,12 @@ func (s *Session) buildSales(
 			assignArrival(added, arrival)
 		}
 		for _, sale := range added {
-			code := sale.Carried
-			sale.IsUndated = record.IsResumed && sale.IsPaid && code != nil && !code.AlreadyPaid && code.ProofHeight > readHeight
+			if code := sale.Carried; sale.IsPaid && code != nil {
+				// Whoever sent the code, only another copy of the wallet can have taken its payment before.
+				mayBeTaken := record.IsResumed && !slices.Contains(record.AcceptedCodeIDs, code.ID)
+				code.AlreadyPaid = code.AlreadyPaid && mayBeTaken
+				sale.IsUndated = mayBeTaken && !code.AlreadyPaid && code.ProofHeight > readHeight
+			}
 			sales = append(sales, sale)
 		}
 	}
@@ -297,14 +307,16 @@ func (s *Session) GetSale(id string) (Sale, error) {
 	return s.findSale(requestID, func(sale Sale) bool { return sale.ID == id })
 }
 
-// PollSale is GetSale for a caller that waits for the sale. It asks for the incoming payments while IsUndated is set.
+// PollSale is GetSale for a caller that waits for the sale. It asks for the incoming payments while IsUndated is set,
+// or its code is overdue, since they can prove that code paid.
 func (s *Session) PollSale(id string) (Sale, error) {
 	if err := s.checkFork(ActionGetSale); err != nil {
 		return Sale{}, err
 	}
 	sale, err := s.GetSale(id)
 	sale.PaymentsOfOtherSales = s.listPaymentsOfOtherSales(sale)
-	if sale.IsUndated && s.Client.GetHealth().Ready {
+	isOverdue := sale.Carried != nil && sale.Carried.Status == client.StatusUnconfirmed
+	if (sale.IsUndated || isOverdue) && s.Client.GetHealth().Ready {
 		err = s.pollIncoming()
 	}
 	return sale, err
@@ -344,6 +356,14 @@ func (s *Session) CloseSale(id, selector string) (Sale, error) {
 	switch {
 	case err != nil:
 		return Sale{}, err
+	case sale.WasPaidBeforeScan() && s.selectsAccount(selector, sale.GetPayer()):
+		err := s.updateSale(sale.requestID, func(_ *localState, record *saleRecord) {
+			record.AcceptedCodeIDs = append(slices.Clip(record.AcceptedCodeIDs), sale.Carried.ID)
+		})
+		if err != nil {
+			return Sale{}, err
+		}
+		return s.GetSale(sale.ID)
 	case selector != "":
 		return s.acceptArrival(sale, selector)
 	case !sale.IsWaitingForBuyer():
@@ -353,6 +373,11 @@ func (s *Session) CloseSale(id, selector string) (Sale, error) {
 		return Sale{}, err
 	}
 	return s.GetSale(sale.ID)
+}
+
+func (s *Session) selectsAccount(selector string, account client.Account) bool {
+	selected, err := ParseRequest(s.Currency, selector)
+	return err == nil && selected.Recipient == account.GetIndex()
 }
 
 // DiscardCarried stops carrying a code. Its sale, if any, waits for a buyer again unless it has another code of the

@@ -8,24 +8,29 @@ import (
 )
 
 // DescribeSale returns the status of a sale. It says "Paid" only for new money for this sale.
+// If the sale has a payer, the status is that of a payment with the results of GetPayer and GetAmount.
 func (s Snapshot) DescribeSale(sale Sale) Notice {
 	paid, keepGoods := noticeKind{"Paid", "status.paid", ToneSuccess}, s.translate("sale.keep_goods")
-	switch carried := sale.Carried; {
+	switch carried, arrivals := sale.Carried, sale.listShownArrivals(); {
 	case sale.Accepted != nil && sale.IsRescanned:
 		return s.buildAlreadyPaidNotice(sale.Accepted.Time, "sale.already_paid")
 	case sale.Accepted != nil:
 		return s.buildNotice(paid, s.translate("sale.accepted"))
 	case sale.IsClosed:
 		return s.buildNotice(noticeKind{"Closed", "status.closed", ToneUnpaid}, s.translate("sale.closed"))
-	case slices.ContainsFunc(sale.Arrivals, func(arrival Arrival) bool { return arrival.NamesSale && sale.CanAccept(arrival) }):
+	case slices.ContainsFunc(arrivals, namesSale):
 		return s.DescribeArrival(Arrival{NamesSale: true})
-	case slices.ContainsFunc(sale.Arrivals, sale.CanAccept):
-		return s.DescribeArrival(sale.Arrivals[slices.IndexFunc(sale.Arrivals, sale.CanAccept)])
+	case len(arrivals) > 0:
+		return s.DescribeArrival(arrivals[0])
+	case carried == nil && s.DescribeStop() != "":
+		return s.buildNotice(noticeUnconfirmed, s.translate("sale.stopped"))
 	case carried == nil:
 		return s.buildNotice(noticeKind{"Open", "status.not_paid_yet", ToneWaiting}, s.translate("sale.open"))
 	case carried.AlreadyPaid && !sale.IsPaid: // The money may have paid another sale.
 		return s.describeSpentCode(*carried)
-	case sale.IsPaid && (sale.IsRescanned || carried.AlreadyPaid): // IsRescanned may be from an old URL.
+	case sale.WasPaidBeforeScan():
+		return s.buildAlreadyPaidNotice(carried.Time, "sale.paid_before_scan")
+	case sale.IsPaid && sale.IsRescanned: // IsRescanned may be from an old URL.
 		return s.buildAlreadyPaidNotice(carried.Time, "sale.already_paid")
 	case sale.IsUndated:
 		return s.buildNotice(noticeKind{"Paid", "status.wait", ToneWaiting}, s.translate("sale.undated"))
@@ -43,6 +48,13 @@ func (s Snapshot) DescribeSale(sale Sale) Notice {
 		return s.buildNotice(noticeUnconfirmed, s.translate("sale.unconfirmed"), keepGoods)
 	}
 	return s.buildNotice(noticeKind{"Waiting", "status.wait", ToneWaiting}, keepGoods, s.describeCodeEstimate())
+}
+
+// listShownArrivals returns the arrivals that may give sale its status, since it shows their sender and amount or none.
+func (s Sale) listShownArrivals() []Arrival {
+	return slices.DeleteFunc(slices.Clone(s.Arrivals), func(arrival Arrival) bool {
+		return !s.CanAccept(arrival) || s.Carried != nil && (s.Carried.Sender != arrival.Sender || s.Carried.Amount != arrival.Amount)
+	})
 }
 
 // DescribeCarried returns the status of a code that was scanned outside its sale. It never says "Paid", because the

@@ -170,6 +170,8 @@ type ScanResult struct {
 	// Unsent holds the claims of a payment code that Scan has not carried. Show them, and pass the text to Carry if the
 	// user agrees.
 	Unsent *client.Carried `json:"unsent,omitempty"`
+	// WasOpen is set if Payment had no outcome before the scan.
+	WasOpen bool `json:"was_open,omitempty"`
 	// NextQuery follows an answer if the history needs another one. It is a code for the same phone to carry.
 	NextQuery string `json:"next_query,omitempty"`
 	// HasOldBalance marks an answer that proves no later balance than the wallet had, such as a page of history.
@@ -198,14 +200,17 @@ func (s *Session) Carry(text string) (ScanResult, error) {
 		result.Request = &request
 		return result, err
 	case CodeReceipt:
-		height := s.Client.GetBalance().Height
+		height, earlier := s.Client.GetBalance().Height, s.Client.ListPayments()
 		payment, err := s.Client.AcceptReceiptCode(code)
 		result.HasOldBalance = payment.Key == "" && s.Client.GetBalance().Height == height
 		if errors.Is(err, client.ErrUnreadableReply) {
 			err = NewError(KindInvalidProof, "error.unreadable_answer")
+		} else if errors.Is(err, client.ErrUnknownPayment) {
+			err = NewError(GetErrorKind(err), "error.foreign_receipt")
 		}
 		if payment.Key != "" {
 			result.Payment = &payment
+			result.WasOpen = slices.ContainsFunc(earlier, func(other client.Payment) bool { return other.Key == payment.Key && !other.Status.IsFinal() })
 		} else if err == nil && !s.Client.GetHealth().Ready {
 			result.NextQuery, err = s.Client.SignHistoryCode()
 		}

@@ -182,6 +182,10 @@ func (s Snapshot) describeOpenPayment(summary Summary, tally rowTally) Notice {
 		return s.buildNotice(noticeKind{"Signed", "status.needs_receipt", ToneWaiting}, s.translate("detail.signed"))
 	case s.DescribeStop() != "":
 		return s.buildNotice(noticeUnconfirmed, s.translate("detail.stopped"), s.DescribeStop())
+	case s.IsCodesOnly && !summary.CancelRequested && !summary.NeedsCode:
+		return s.buildNotice(noticeKind{kind.label, "status.cannot_send", ToneWarning}, s.translate("detail.codes_only"))
+	case s.Health.IsTokenRefused && !summary.CancelRequested && !summary.NeedsCode:
+		return s.buildNotice(noticeKind{kind.label, "status.cannot_send", ToneWarning}, s.translate("detail.stopped"), s.DescribeTokenExpiry())
 	case summary.CancelRequested:
 		kind, detail = noticeKind{"Cancelling", "status.cancelling", ToneWarning}, s.translate("detail.cancelling")
 		if !summary.LeavesAt.IsZero() && s.Health.Ready {

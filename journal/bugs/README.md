@@ -195,6 +195,7 @@ Each file records one fault: how it showed, its cause, and the fix with its test
 
 ## Sales
 
+- [A sale named a rejected buyer for another's money, and called its only payment old](sale-card-mixes-payments.md)
 - [Abandoned sales took a seller's wallet to 1.5 GB](abandoned-sales-memory.md)
 - ["Check if this code is paid" paid it](check-pays-code.md)
 - [A direct payment of a sale stopped waiting, and an underpayment "arrived"](direct-payment-says-signed.md)
@@ -207,6 +208,7 @@ Each file records one fault: how it showed, its cause, and the fix with its test
 
 ## Codes and receipts
 
+- [Codes and payments stayed open under a false reason](open-under-a-false-reason.md)
 - [A backup from before a roster change called a genuine receipt damaged](backup-calls-receipt-damaged.md)
 - [A paid code got no outcome after its buyer's key was replaced](code-after-key-replacement.md)
 - [Roster changes made receipts and invitations unreadable](codes-grow-with-roster-changes.md)

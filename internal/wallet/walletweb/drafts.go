@@ -39,6 +39,9 @@ type draft struct {
 	// RestoreID names the credentials in secretSlots.restored.
 	RestoreID string
 
+	// PaymentStatus is that of the payment when Err refused a change of it.
+	PaymentStatus client.Status
+
 	Code    string
 	Receipt *client.Receipt
 }

@@ -79,7 +79,7 @@ func TestVoidCodeIsReplacedWithinItsSale(t *testing.T) {
 	})
 }
 
-func TestCodeThatWasSentBeforeItsScanIsAlreadyPaid(t *testing.T) {
+func TestCodeThatWasSentBeforeItsScanPaysItsSale(t *testing.T) {
 	t.Parallel()
 	inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
 		seller, carrier := openPage(t, n.GetPhoneConfig(1)), openPage(t, n.GetPhoneConfig(2))
@@ -90,6 +90,8 @@ func TestCodeThatWasSentBeforeItsScanIsAlreadyPaid(t *testing.T) {
 		seller.waitForText(n, "Money arrived")
 		seller.pasteCode(scanPath, code)
 		seller.waitForText(n, "Show this receipt")
+		seller.openPath(seller.path, greenStatus)
+		seller.pasteCode(scanPath, code)
 		seller.requireAlreadyPaid()
 	})
 }

@@ -35,6 +35,11 @@ func (s *Server) showPayment(writer http.ResponseWriter, request *http.Request) 
 		s.renderError(writer, request, err)
 		return
 	}
+	stored := s.drafts.find(request)
+	isReconnected := wallet.GetErrorKind(stored.Err) == wallet.KindNotConnected && s.session.Client.GetHealth().Ready
+	if stored.PaymentStatus != payment.Status || isReconnected {
+		request.Form.Del("draft") // Its error no longer applies.
+	}
 	s.renderPayment(writer, request, payment, request.URL.Query().Has("again"))
 }
 
@@ -86,7 +91,8 @@ func (s *Server) changePayment(writer http.ResponseWriter, request *http.Request
 		err = fmt.Errorf("change %q is unknown", action)
 	}
 	if err != nil {
-		redirect(writer, "payment", "key", key, "draft", s.drafts.add(draft{Err: err}))
+		payment, _ := s.session.Client.GetPayment(key) // showPayment reports an unknown key.
+		redirect(writer, "payment", "key", key, "draft", s.drafts.add(draft{Err: err, PaymentStatus: payment.Status}))
 		return
 	}
 	redirect(writer, "payment", "key", key)

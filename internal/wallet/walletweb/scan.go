@@ -125,7 +125,7 @@ func (s *Server) redirectByCode(writer http.ResponseWriter, request *http.Reques
 		s.redirectToDraft(writer, "other-code", draft{Code: text}, nil)
 	case result.Request != nil:
 		return s.redirectToRequest(writer, *result.Request)
-	case result.Payment != nil && expectsReceipt:
+	case result.Payment != nil && (expectsReceipt || result.WasOpen):
 		redirect(writer, "payment", "key", result.Payment.Key)
 	case result.Payment != nil:
 		redirect(writer, "payment", "key", result.Payment.Key, "again", "1")
