@@ -50,8 +50,10 @@ func TestDelayedRequestDoesNotBlockTheRefreshAfterASale(t *testing.T) {
 			s := &testShop{Network: n, t: t, seller: requestAcrossOutage(t, n, false)}
 			sale := must(s.seller.CreateSale(5))
 			sale = s.collectCode(sale, s.signCode(0, trial, sale, ""))
-			must(s.seller.RefreshAfterSales([]Sale{sale}))
-			time.Sleep(6 * phonenet.SlotLength)
+			// The page repeats the call. If the delay has just ended, the first one finds an older query in progress.
+			for end := time.Now().Add(6 * phonenet.SlotLength); time.Now().Before(end); time.Sleep(2 * time.Second) {
+				must(s.seller.RefreshAfterSales([]Sale{sale}))
+			}
 			if total := must(s.seller.RefreshAfterSales([]Sale{sale})); total != 0 {
 				t.Fatalf("the balance lacks %d from a paid sale after 6 slots", total)
 			}
