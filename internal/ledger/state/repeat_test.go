@@ -340,3 +340,23 @@ func TestOpenIssueOfFormat2ExecutesIfNoIssueWasConfirmed(t *testing.T) {
 	f.setParent(1000, chain.Protocol{})
 	f.requireOutcomes(f.signUnsigned(buildIssue(30, distantSlot)), ledger.OutcomeConfirmed)
 }
+
+func TestApprovalMustAcknowledgeAPayoutToTheSameAccountsAtOtherAmounts(t *testing.T) {
+	buildApproval := func(name string, firstAccount, rowCount uint32, amount uint64) approval {
+		result := approval{name: name, payers: []uint32{0}}
+		for offset := range rowCount {
+			result.rows = append(result.rows, ledger.Output{Recipient: firstAccount + offset, Amount: amount})
+		}
+		return result
+	}
+	for format, expected := range map[chain.Format]ledger.Outcome{chain.Format5: ledger.OutcomeConfirmed, chain.Format6: ledger.OutcomeRepeatsEarlier} {
+		f := newFormatFixture(t, format, 30, 1000)
+		f.requireApproval(buildApproval("food", 1, 20, 1), ledger.OutcomeConfirmed)
+		f.requireApproval(buildApproval("shelter", 6, 20, 2), ledger.OutcomeConfirmed)
+		f.requireApproval(buildApproval("new rate", 1, 16, 3), expected)
+		named := buildApproval("next week", 1, 20, 4)
+		if named.repeats = "food"; format == chain.Format6 {
+			f.requireApproval(named, ledger.OutcomeConfirmed)
+		}
+	}
+}

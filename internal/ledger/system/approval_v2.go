@@ -73,7 +73,7 @@ func (e *Editor) repeatsOtherPayout(payout *Payout, name string, outputs []ledge
 			payout.copyPaidRows(rows)
 		}
 		if e.protocol.Format < chain.Format4 && other.isRepeatedInFormat3(added) ||
-			e.protocol.Format >= chain.Format4 && (other.hasSimilarName(name) || len(other.listRepeatedRecipients(payout, rows)) > 0) {
+			e.protocol.Format >= chain.Format4 && (other.hasSimilarName(name) || len(other.listRepeatedRecipients(payout, rows, chain.Format4)) > 0) {
 			return true
 		}
 	}

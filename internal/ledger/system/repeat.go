@@ -166,19 +166,24 @@ func (p *Payout) listAddedRecipients(rows *Payout) (recipients []uint32) {
 	return recipients
 }
 
+// minSharedAccounts is the number of accounts from which two payouts to the same ones count as versions of one file.
+// Small payouts to the same people are routine, and their approvers read every row.
+const minSharedAccounts = 10
+
 // listRepeatedRecipients returns the accounts that p pays, and that present pays again if it gets rows. An added row
-// counts if it equals p's. If p and rows have any equal row, they may be versions of one file, and so each account that
-// present did not pay counts at any amount.
-func (p *Payout) listRepeatedRecipients(present, rows *Payout) (recipients []uint32) {
-	hasEqualRow := false
+// counts if it equals p's. If p and rows may be versions of one file, each account that present did not pay counts at
+// any amount. They may if they have an equal row, or from format 6 if they share over three quarters of the accounts of each.
+func (p *Payout) listRepeatedRecipients(present, rows *Payout, format chain.Format) (recipients []uint32) {
+	hasEqualRow, sharedCount := false, uint64(0)
 	for pair := range p.listRowPairs(rows) {
 		isEqual := pair.own.Amount == pair.candidate.Amount
-		hasEqualRow = hasEqualRow || isEqual
+		hasEqualRow, sharedCount = hasEqualRow || isEqual, sharedCount+1
 		if p.isPayment(pair.own) && present.isAdded(pair.recipient, pair.candidate) && (isEqual || !present.isPayment(present.GetRow(pair.recipient))) {
 			recipients = append(recipients, pair.recipient)
 		}
 	}
-	if !hasEqualRow {
+	hasSameAccounts := format >= chain.Format6 && sharedCount >= minSharedAccounts && 4*sharedCount > 3*max(p.ApprovedCount, rows.ApprovedCount)
+	if !hasEqualRow && !hasSameAccounts {
 		return nil
 	}
 	return recipients
@@ -242,12 +247,14 @@ func (s *State) FindRepeats(id ledger.PayoutID, rows *Payout, signed Acknowledge
 	if present := s.Payouts[id]; present != nil {
 		present.copyPaidRows(rows)
 	}
-	return s.findRepeats(id, rows, signed, log, true)
+	return s.findRepeats(id, rows, signed, log, chain.CurrentFormat, true)
 }
 
 // findRepeats takes the rows that the payout with ownID is to have. Without includesAcknowledged, it returns only the
 // latest payout that is not acknowledged, and counts no rows.
-func (s *State) findRepeats(ownID ledger.PayoutID, rows *Payout, signed Acknowledgement, log []Record, includesAcknowledged bool) (repeats []Repeat) {
+func (s *State) findRepeats(
+	ownID ledger.PayoutID, rows *Payout, signed Acknowledgement, log []Record, format chain.Format, includesAcknowledged bool,
+) (repeats []Repeat) {
 	present, order := cmp.Or(s.Payouts[ownID], new(Payout)), s.newApprovalOrder(log)
 	acknowledged, completed := newAcknowledgement(order), newAcknowledgement(order)
 	for _, id := range signed.Repeats {
@@ -266,7 +273,7 @@ func (s *State) findRepeats(ownID ledger.PayoutID, rows *Payout, signed Acknowle
 		if height, isAcknowledged := acknowledged.heights[id]; isAcknowledged && !includesAcknowledged && other.revisionHeight <= height {
 			continue
 		}
-		recipients := other.listRepeatedRecipients(present, rows)
+		recipients := other.listRepeatedRecipients(present, rows, format)
 		if isDeletedCopy(other) && !acknowledged.namesSuccessor(id, rows) {
 			recipients = present.listAddedRecipients(rows)
 		}
@@ -302,5 +309,5 @@ func (e *Editor) hasUnacknowledgedRepeat(contents *ledger.UnsignedTransaction, r
 		return e.next.hasFormat3Repeat(contents, rows, log)
 	}
 	signed := Acknowledgement{contents.Revision.Repeats, contents.KnownHeight, contents.Revision.Digest}
-	return len(e.next.findRepeats(contents.Payout, rows, signed, log, false)) > 0
+	return len(e.next.findRepeats(contents.Payout, rows, signed, log, e.protocol.Format, false)) > 0
 }
