@@ -47,11 +47,13 @@ type Archive struct {
 	// lastReadHeight and lastReadEnd are the height and frame end of the block read last.
 	lastReadHeight uint64
 	lastReadEnd    int64
+	// hasSkippedCertificates reports that the cache has blocks whose own certificates nobody has verified.
+	hasSkippedCertificates bool
 }
 
 // UseArchive runs use on the chain file at path. use must be repeatable: it runs again after a damaged cache is rebuilt.
 func UseArchive(ctx context.Context, genesis *chain.Genesis, path string, use func(*Archive) error) error {
-	return useArchive(ctx, genesis, path, func(archive *Archive) error {
+	return useArchive(ctx, Replay{Genesis: genesis}, path, func(archive *Archive) error {
 		if err := archive.indexNewBlocks(); err != nil {
 			return err
 		}
@@ -59,7 +61,7 @@ func UseArchive(ctx context.Context, genesis *chain.Genesis, path string, use fu
 	})
 }
 
-func useArchive(ctx context.Context, genesis *chain.Genesis, path string, use func(*Archive) error) (err error) {
+func useArchive(ctx context.Context, replay Replay, path string, use func(*Archive) error) (err error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
@@ -79,8 +81,8 @@ func useArchive(ctx context.Context, genesis *chain.Genesis, path string, use fu
 	}
 	defer func() { err = errors.Join(err, files.close()) }()
 	for _, isCached := range []bool{true, false} {
-		a := &Archive{Currency: amount.GetCurrency(genesis), ctx: ctx, path: path, file: file, cache: files}
-		a.replay = Replay{Genesis: genesis, OnBlock: a.indexBlock}
+		a := &Archive{Currency: amount.GetCurrency(replay.Genesis), ctx: ctx, path: path, file: file, cache: files, replay: replay}
+		a.replay.OnBlock = a.indexBlock
 		if isCached && a.loadCheckpoint() != nil {
 			continue
 		}
@@ -106,6 +108,7 @@ func (a *Archive) indexNewBlocks() (err error) {
 }
 
 func (a *Archive) indexBlock(current *Ledger) error {
+	a.hasSkippedCertificates = a.hasSkippedCertificates || !a.replay.CheckCertificates
 	if current.Header.Height == 0 {
 		a.rosters = []*chain.Roster{current.directory.Roster}
 		return a.cache.appendEntry(0, a.replay.verifiedSize, nil)

@@ -29,6 +29,8 @@ import (
 const (
 	cacheSuffix    = ".cache"
 	checkpointName = "checkpoint"
+	// skippedMark ends the stamp of a checkpoint with Archive.hasSkippedCertificates.
+	skippedMark    = " skipped"
 	entrySize      = 16
 	lockRetryDelay = 100 * time.Millisecond
 )
@@ -133,6 +135,9 @@ func (a *Archive) computeStamp() ([]byte, error) {
 
 func (a *Archive) saveCheckpoint() error {
 	stamp, err := a.computeStamp()
+	if a.hasSkippedCertificates {
+		stamp = append(stamp, skippedMark...)
+	}
 	if err != nil || a.Last == nil || a.cache.isTemporary || a.Last.execution == nil && bytes.Equal(stamp, a.cache.savedStamp) {
 		return err
 	}
@@ -156,7 +161,11 @@ func (a *Archive) loadCheckpoint() error {
 	data, readError := os.ReadFile(filepath.Join(a.cache.directory, checkpointName))
 	stamp, stampError := a.computeStamp()
 	reader := wire.NewReader(data)
-	if err := errors.Join(readError, stampError); err != nil || !bytes.Equal(reader.Sized(len(data)), stamp) {
+	savedStamp := bytes.Clone(reader.Sized(len(data)))
+	if a.hasSkippedCertificates = bytes.HasSuffix(savedStamp, []byte(skippedMark)); a.hasSkippedCertificates && !a.replay.CheckCertificates {
+		stamp = append(stamp, skippedMark...)
+	}
+	if err := errors.Join(readError, stampError); err != nil || !bytes.Equal(savedStamp, stamp) {
 		return errors.Join(errCacheMismatch, err)
 	}
 	a.transitions, a.rosters = wire.ReadList(reader, len(data), chain.ReadTransition), []*chain.Roster{genesis.Directory().Roster}

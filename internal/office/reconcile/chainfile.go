@@ -82,6 +82,8 @@ type Replay struct {
 	// CheckSignatures verifies every certificate and signature. Otherwise one certificate covers a batch of
 	// blocks through their parent hashes, which is several times faster (journal/interface-timing.md).
 	CheckSignatures bool
+	// CheckCertificates, without CheckSignatures, verifies every certificate. No hash covers those, so it finds any damage.
+	CheckCertificates bool
 	// OnBlock, if set, is called at height 0 and after each block.
 	OnBlock func(*Ledger) error
 
@@ -147,7 +149,11 @@ func readBatch(input io.Reader) (blocks []api.Block, sizes []int, err error) {
 func (r *Replay) applyBatch(ctx context.Context, current *Ledger, blocks []api.Block, sizes []int) error {
 	certifiedEnd := 0
 	for index, block := range blocks {
-		if index >= certifiedEnd && !r.CheckSignatures {
+		switch {
+		case index < certifiedEnd || r.CheckSignatures:
+		case r.CheckCertificates:
+			certifiedEnd = index + current.countCertified(blocks[index:index+1])
+		default:
 			certifiedEnd = index + current.countCertified(blocks[index:])
 		}
 		if err := current.applyBlock(block, index < certifiedEnd); err != nil {

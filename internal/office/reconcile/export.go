@@ -43,9 +43,10 @@ func ExportChain(ctx context.Context, client *api.Client, path string, onProgres
 		}
 		return a.downloadBlocks(client, latest.Height)
 	}
+	replay := Replay{Genesis: client.Genesis, CheckCertificates: true}
 	// A block that failed may have changed the state, so the archive is opened again.
-	if err = useArchive(ctx, client.Genesis, path, extendFile); errors.Is(err, errTailDropped) {
-		err = useArchive(ctx, client.Genesis, path, extendFile)
+	if err = useArchive(ctx, replay, path, extendFile); errors.Is(err, errTailDropped) {
+		err = useArchive(ctx, replay, path, extendFile)
 	}
 	return last, err
 }

@@ -115,6 +115,21 @@ func TestReportsSeeOnlyCertifiedBlocks(t *testing.T) {
 	})
 }
 
+func TestExportRefusesADamagedCertificateThatAReportSkips(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, path, data := buildChain(t)
+		record, err := network.ReadRecord(3)
+		data[bytes.Index(data, record.Proof)+len(record.Proof)-1] ^= 1
+		requireNoError(t, errors.Join(err, os.WriteFile(path, data, 0o600), os.RemoveAll(path+cacheSuffix)))
+		requireNoError(t, UseArchive(t.Context(), network.Genesis, path, func(*Archive) error { return nil }))
+		for range 2 {
+			if _, err := ExportChain(t.Context(), network.Connect("auditor"), path, func(uint64, uint64) {}); err == nil || !strings.Contains(err.Error(), "block 3") {
+				t.Fatalf("error = %v, expected one about block 3", err)
+			}
+		}
+	})
+}
+
 func TestInterruptedExportResumes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, path, data := buildChain(t)
