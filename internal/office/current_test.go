@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/ledger"
 	ledgerstate "github.com/bilvana/mixledger/internal/ledger/state"
 	"github.com/bilvana/mixledger/internal/office/api"
@@ -127,6 +128,16 @@ func TestPayableRowNamesItsBlockAndTime(t *testing.T) {
 				t.Errorf("outcome = %+v, expected a payable row that is %s", outcome, expected)
 			}
 		}
+	})
+}
+
+func TestKnownIssueReplayedBlocksAreCurrentByASlowClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var violation error
+		if outcomes, err := reportFromReplayedBlocks(t, 30); err == nil && outcomes[0].Status == payout.StatusPayable {
+			violation = errors.New("a paid row is reported as payable")
+		}
+		knownissue.ExpectFailure(t, violation)
 	})
 }
 

@@ -287,6 +287,32 @@ func TestRunReportsTheStateOfARowThatAnotherPayerPaid(t *testing.T) {
 	}
 }
 
+func TestRunDoesNotReportAReversedAndCorrectedRowAsPaid(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, run := startPayout(t, buildList(2, 2))
+		approver := connectOffice(network, "approver-2")
+		correctFirstRow := sync.OnceFunc(func() {
+			reversal, err := approver.PrepareReversal(t.Context(), run.Name, 2, nil)
+			requireNoError(t, errors.Join(err, submitAction(t, approver, reversal)))
+			list := buildList(2, 2)
+			list.Rows[0].Amount--
+			correction := NewPayoutAction(run.Name, []uint32{0}, list)
+			requireNoError(t, approver.PrepareCorrection(t.Context(), &correction, true))
+			requireNoError(t, submitAction(t, approver, correction))
+		})
+		office := connectOffice(network, "payer")
+		office.OnProgress = func(stage string, doneCount, _ int) {
+			if stage == "Paying" && doneCount == 1 {
+				correctFirstRow()
+			}
+		}
+		run.RowsPerBlock = 1
+		outcomes, err := office.RunPayout(t.Context(), run)
+		requireNoError(t, err)
+		requireStatuses(t, outcomes, map[payout.Status]int{payout.StatusMismatch: 1, payout.StatusPaid: 1})
+	})
+}
+
 // Of the three transactions of a run of 0.4.0, the second is lost in the upgrade.
 func TestRunThatTheUpgradeInterruptedIsCompleted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

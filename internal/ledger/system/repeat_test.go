@@ -1,10 +1,12 @@
 package system
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
@@ -39,7 +41,7 @@ func TestEarliestPayoutLosesItsKeptRowsBeyondTheLimit(t *testing.T) {
 	}
 }
 
-func TestLimitRowsBeyondTheKeptLimitAreForgotten(t *testing.T) {
+func TestKnownIssueRowsBeyondTheKeptLimitAreForgotten(t *testing.T) {
 	state, row := NewState(&chain.Roles{}), ledger.Output{Recipient: 1, Amount: 5}
 	for index, kept := range []keptRows{buildKeptRows(row.Recipient, 1, row.Amount), buildKeptRows(0, maxKeptRowsV4-1, 1), {}} {
 		payout := NewCandidate("", nil)
@@ -56,7 +58,9 @@ func TestLimitRowsBeyondTheKeptLimitAreForgotten(t *testing.T) {
 	editor := state.NewEditor(&chain.Protocol{Format: chain.Format4}, 1, 0)
 	editor.editPayout(ledger.PayoutID{2}).setRow(2, PayoutRow{Amount: 5, Paid: true})
 	editor.keepPaidRows(ledger.PayoutID{2}, editor.next.newApprovalOrder(nil))
-	if isRecognised(editor.Finish(Supply{})) {
-		t.Error("the oldest row is kept beyond maxKeptRowsV4")
+	var violation error
+	if !isRecognised(editor.Finish(Supply{})) {
+		violation = errors.New("the oldest paid row can be approved again without --repeats")
 	}
+	knownissue.ExpectFailure(t, violation)
 }

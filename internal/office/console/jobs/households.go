@@ -106,7 +106,11 @@ func (a *attempt) updateHousehold(ctx context.Context) error {
 		return err
 	}
 	refusal, previousHeight := errors.Join(result.Rejections...), household.CheckedHeight
-	if a.Kind == records.JobUnfreeze && info.FrozenBy != 0 && (refusal == nil || slices.Contains(result.Outcomes, ledger.OutcomeFrozenLater)) {
+	switch {
+	case a.Kind != records.JobUnfreeze:
+	case info.FrozenBy == 0:
+		refusal = nil
+	case refusal == nil || slices.Contains(result.Outcomes, ledger.OutcomeFrozenLater):
 		refusal = errors.New("the account has a later freeze than the one that the page showed; to lift that too, choose Unfreeze again")
 	}
 	household.FrozenBy, household.CheckedAt, household.CheckedHeight = info.FrozenBy, info.Block.Time.Unix(), info.Block.Height

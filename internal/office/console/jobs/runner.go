@@ -132,7 +132,7 @@ func (r *Runner) startJobs(ctx context.Context, group *sync.WaitGroup) error {
 	return r.store.View(ctx, func(tx *records.Tx) error {
 		runnable, err := tx.ListRunnableJobs()
 		for _, job := range runnable {
-			if _, isRunning := r.running[job.ID]; !isRunning && (len(r.running) < maxConcurrentJobs || job.ChangesFreeze()) {
+			if _, isRunning := r.running[job.ID]; !isRunning && (len(r.running) < maxConcurrentJobs || job.Kind == records.JobFreeze) {
 				r.running[job.ID] = Progress{}
 				group.Go(func() { r.attemptJob(ctx, job) })
 			}

@@ -40,7 +40,10 @@ func CreateBackup(ctx context.Context, directory, passphrase, path string) error
 	if err != nil {
 		return err
 	}
-	return errors.Join(vfs.ReplaceFile(path, func(output io.Writer) error { return store.WriteBackup(ctx, output) }), store.database.Close())
+	if err = vfs.ReplaceFile(path, func(output io.Writer) error { return store.WriteBackup(ctx, output) }); err == nil {
+		err = vfs.RemoveTemporaryFiles(path)
+	}
+	return errors.Join(err, store.database.Close())
 }
 
 // removeSnapshots deletes what killed backups have left. It requires the backup lock.

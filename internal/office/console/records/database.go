@@ -7,7 +7,7 @@ import (
 	"crypto/sha256"
 	"database/sql"
 	sqldriver "database/sql/driver"
-	_ "embed" // For migrations.
+	_ "embed" // For schema.
 	"errors"
 	"fmt"
 	"io/fs"
@@ -28,6 +28,7 @@ import (
 const (
 	databaseFileName = "records.db"
 	logSuffix        = "-wal"
+	schemaVersion    = 2
 	maxConnections   = 8
 	// maxConnectionMemory holds three copies of a value of maxValueSize, and the cache. SQLite panics beyond it.
 	maxConnectionMemory = 1 << 30
@@ -41,8 +42,6 @@ var (
 	schema string
 	//go:embed schema_2.sql
 	schema2 string
-	// migrations holds at each index the statements that follow that schema version.
-	migrations = []string{schema, schema2}
 )
 
 // errReplaced is a storage error, since the fault is not the caller's.
@@ -186,8 +185,8 @@ func (t *Tx) getSchemaVersion() (int, error) {
 		return 0, err
 	case version == 0:
 		return 0, fmt.Errorf("%s has no tables; copy the whole directory again, or restore a backup", databaseFileName)
-	case version > len(migrations):
-		return 0, fmt.Errorf("the schema version is %d, expected at most %d; use a later release", version, len(migrations))
+	case version > schemaVersion:
+		return 0, fmt.Errorf("the schema version is %d, expected at most %d; use a later release", version, schemaVersion)
 	default:
 		return version, nil
 	}
@@ -200,10 +199,10 @@ func (s *Store) migrateSchema(ctx context.Context) error {
 	}
 	err := s.Update(ctx, func(tx *Tx) error {
 		version, err := tx.getSchemaVersion()
-		for ; err == nil && version < len(migrations); version++ {
-			err = tx.execute(migrations[version])
+		if err != nil || version == schemaVersion {
+			return err
 		}
-		return err
+		return errors.Join(tx.execute(schema2), tx.rebuildSearchTexts())
 	})
 	if err == nil { // checkComplete reads the version without the write-ahead log. On a full disk, a later checkpoint stores it.
 		_, _ = s.database.ExecContext(ctx, `PRAGMA wal_checkpoint`)

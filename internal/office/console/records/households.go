@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/ncruces/go-sqlite3"
 	"golang.org/x/text/cases"
@@ -36,7 +37,25 @@ func (h *Household) listFields() []any {
 	return []any{&h.ID, &h.Reference, &h.Name, &h.Account, &h.FrozenBy, &h.CheckedAt, &h.CheckedHeight}
 }
 
-func (h *Household) buildSearchText() string { return foldText(h.Reference + " " + h.Name) }
+func (h *Household) buildSearchText() string { return foldForSearch(h.Reference + " " + h.Name) }
+
+// foldForSearch is foldText without accents, vowel marks and hamzas, which people type inconsistently.
+func foldForSearch(text string) string {
+	return strings.Map(func(character rune) rune {
+		if character > unicode.MaxASCII && unicode.Is(unicode.Mn, character) {
+			return -1
+		}
+		return character
+	}, norm.NFD.String(foldText(text)))
+}
+
+// rebuildSearchTexts belongs to the migration to schema version 2. An ASCII text has no marks.
+func (t *Tx) rebuildSearchTexts() error {
+	households, err := queryRows(t, (*Household).listFields, selectHousehold+`WHERE length(search_text) != octet_length(search_text)`)
+	return errors.Join(err, executeEach(t, `UPDATE households SET search_text = ? WHERE id = ?`, households, func(h Household) []any {
+		return []any{h.buildSearchText(), h.ID}
+	}))
+}
 
 func foldText(text string) string {
 	return cases.Fold().String(norm.NFKC.String(strings.Join(strings.Fields(text), " ")))
@@ -45,6 +64,11 @@ func foldText(text string) string {
 // GetHousehold returns the household with id.
 func (t *Tx) GetHousehold(id int64) (Household, error) {
 	return queryRow(t, (*Household).listFields, selectHousehold+`WHERE id = ?`, id)
+}
+
+// FindHousehold returns the household that has account.
+func (t *Tx) FindHousehold(account uint32) (Household, error) {
+	return queryRow(t, (*Household).listFields, selectHousehold+`WHERE account = ?`, account)
 }
 
 // CountHouseholds returns the number of households that have an account.
@@ -56,7 +80,7 @@ func (t *Tx) CountHouseholds() (int, error) {
 // contains text. Exact matches come first.
 func (t *Tx) SearchHouseholds(text string, account *uint32, count int) ([]Household, error) {
 	return queryRows(t, (*Household).listFields, selectHousehold+`WHERE account = ?1 OR normalized_reference = ?3 OR instr(search_text, ?2)
-		ORDER BY (account = ?1) IS TRUE OR normalized_reference = ?3 DESC, id LIMIT ?4`, account, foldText(text), payout.NormalizeReference(text), count)
+		ORDER BY (account = ?1) IS TRUE OR normalized_reference = ?3 DESC, id LIMIT ?4`, account, foldForSearch(text), payout.NormalizeReference(text), count)
 }
 
 // ListReferences returns the reference of each account that belongs to a household.

@@ -6,7 +6,7 @@ import (
 )
 
 // Subject is the path of the page on which a job or a request is shown. The jobs of one subject run in order, except
-// that a freeze or an unfreeze waits only for earlier ones of those two kinds.
+// that a freeze waits for none: an earlier unfreeze cannot lift it.
 type Subject string
 
 // OfficeSubject is that of the account that funds payouts.
@@ -68,9 +68,6 @@ type Job struct {
 	KnownHeight uint64
 }
 
-// ChangesFreeze reports whether the job is a freeze or an unfreeze.
-func (j Job) ChangesFreeze() bool { return j.Kind == JobFreeze || j.Kind == JobUnfreeze }
-
 const selectJob = `SELECT id, subject, kind, target_id, state, message, salt, known_height FROM jobs `
 
 func (j *Job) listFields() []any {
@@ -107,8 +104,8 @@ func (t *Tx) GetLatestJob(subject Subject) (Job, error) {
 // ListRunnableJobs returns the pending jobs that wait for no other job of their subject.
 func (t *Tx) ListRunnableJobs() ([]Job, error) {
 	return queryRows(t, (*Job).listFields, selectJob+`WHERE id IN (
-		SELECT min(id) FROM jobs WHERE state = 'pending' GROUP BY subject, kind IN (?, ?)
-	) ORDER BY id`, JobFreeze, JobUnfreeze)
+		SELECT min(id) FROM jobs WHERE state = 'pending' GROUP BY subject UNION SELECT id FROM jobs WHERE state = 'pending' AND kind = ?
+	) ORDER BY id`, JobFreeze)
 }
 
 // SetJobState records the result of an attempt.

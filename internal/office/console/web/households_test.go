@@ -4,13 +4,16 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/crypto/token"
 	"github.com/bilvana/mixledger/internal/enrolment"
+	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/office/api/apitest"
+	"github.com/bilvana/mixledger/internal/office/console/records"
 	"github.com/bilvana/mixledger/internal/wallet/qr"
 )
 
@@ -208,5 +211,33 @@ func TestEachLookupIsLogged(t *testing.T) {
 		s.sendRequest("registrar", http.MethodPost, "/households", "text", "omar").require(http.StatusOK, "Omar H-7 100202")
 		s.requirePage("auditor", "/log", `changed household H-2, "Family 2", to household H-7, "Omar"`)
 		s.sendRequest("registrar", http.MethodGet, "/households/4").require(http.StatusNotFound)
+	})
+}
+
+func TestSearchIgnoresAccentsAndHamzas(t *testing.T) {
+	runSite(t, 2, func(_ *testing.T, s *site) {
+		s.submitForm("registrar", "/imports", "file", "household,name,account\nH-1,Ana Pérez,100008\nH-2,أحمد,100105\n")
+		for text, expected := range map[string]string{"perez": "H-1", "PÉREZ": "H-1", "احمد": "H-2"} {
+			s.sendRequest("registrar", http.MethodPost, "/households", "text", text).require(http.StatusOK, expected)
+		}
+	})
+}
+
+func TestKnownIssueFreezeWaitsForTheWriterOfTheRecords(t *testing.T) {
+	runSite(t, 1, func(t *testing.T, s *site) {
+		s.importHouseholds(1)
+		var group sync.WaitGroup
+		defer group.Wait()
+		group.Go(func() { // It stands for a large import.
+			_ = s.store.Update(t.Context(), func(*records.Tx) error { s.network.AdvanceBlocks(3); return nil })
+		})
+		synctest.Wait()
+		group.Go(func() { s.sendRequest("registrar", http.MethodPost, "/households/1/freeze") })
+		s.network.AdvanceBlocks(2)
+		var violation error
+		if account, _ := s.network.State.GetAccount(0); !account.Frozen {
+			violation = errors.New("the account is not frozen after two blocks")
+		}
+		knownissue.ExpectFailure(t, violation)
 	})
 }

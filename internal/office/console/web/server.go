@@ -6,6 +6,7 @@
 package web
 
 import (
+	"crypto/rand"
 	"embed"
 	"errors"
 	"html/template"
@@ -47,6 +48,8 @@ type Server struct {
 	renderer page.Renderer
 	// assemblers holds the *wallet.Assembler of each user ID, for the user's camera.
 	assemblers sync.Map
+	// submissions holds the *submission of each recent form, by the result of computeSubmissionKey.
+	submissions sync.Map
 }
 
 // route gives the users who have one of roles access to handle.
@@ -125,7 +128,7 @@ func NewServer(store *records.Store, runner *jobs.Runner) *Server {
 	server := &Server{store: store, runner: runner, currency: amount.GetCurrency(runner.Genesis)}
 	server.renderer = page.NewRenderer(templates, server.currency, template.FuncMap{
 		"describeStatus": describeStatus, "describeState": describeState, "describeJob": describeJob,
-		"encodePictures": encodePictures, "listRoleNames": func() []string { return records.RoleNames },
+		"drawFormID": rand.Text, "encodePictures": encodePictures, "listRoleNames": func() []string { return records.RoleNames },
 	})
 	runner.ProcessUpload = server.processUpload
 	routes := http.NewServeMux()
@@ -160,7 +163,10 @@ func (s *Server) handleRoute(route route, c *call) {
 			return err
 		})
 		if errors.Is(err, records.ErrNotFound) {
-			_ = c.redirect("/sign-in")
+			// The first of two clicks may have ended the session.
+			if c.request.Body = http.MaxBytesReader(c.writer, c.request.Body, maxAnonymousBodySize); c.request.ParseForm() != nil || !c.repeatResponse() {
+				_ = c.redirect("/sign-in")
+			}
 			return
 		} else if err == nil && c.user.Roles&route.roles == 0 {
 			err = errForbidden
@@ -173,12 +179,14 @@ func (s *Server) handleRoute(route route, c *call) {
 			err = nil
 		}
 	}
-	if err == nil {
-		err = route.handle(c)
-	}
-	if err != nil {
-		_ = c.render("error", page.Data{"Title": "That did not work", "Error": err, "Back": c.request.Referer()})
-	}
+	c.submitOnce(func() {
+		if err == nil {
+			err = route.handle(c)
+		}
+		if err != nil {
+			_ = c.render("error", page.Data{"Title": "That did not work", "Error": err, "Back": c.request.Referer()})
+		}
+	})
 }
 
 func getStatusCode(err error) int {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/office"
@@ -74,9 +75,14 @@ func readClaims(contents []byte, options payout.Options) (claims []records.Claim
 	return claims, sources, nil
 }
 
-// compareClaims refuses a shop's reference that an earlier settlement has, and sets the Warning of a new bank account.
+// compareClaims refuses a shop's reference that an earlier settlement has, and sets the Warning of a new bank account,
+// or of an account that may not be a shop's.
 func compareClaims(tx *records.Tx, claims []records.Claim, sources map[uint32]claimSource) error {
 	var repeats payout.List
+	funds, err := tx.GetOffice()
+	if err != nil {
+		return err
+	}
 	for index := range claims {
 		claim := &claims[index]
 		earlier, err := tx.ListEarlierClaims(claim.Recipient)
@@ -88,6 +94,18 @@ func compareClaims(tx *records.Tx, claims []records.Claim, sources map[uint32]cl
 			claim.Warning = "first settlement, to bank account " + claim.BankAccount
 		} else if earlier[paidIndex].BankAccount != claim.BankAccount {
 			claim.Warning = fmt.Sprintf("the bank account changes from %s to %s", earlier[paidIndex].BankAccount, claim.BankAccount)
+		}
+		household, err := tx.FindHousehold(claim.Recipient)
+		if err != nil && !errors.Is(err, records.ErrNotFound) {
+			return err
+		}
+		switch {
+		case funds.Account != nil && *funds.Account == claim.Recipient:
+			claim.Warning = strings.TrimSuffix("this is the office's own account; "+claim.Warning, "; ")
+		case household.FrozenBy != 0:
+			claim.Warning = strings.TrimSuffix(fmt.Sprintf("the account is frozen by the %v; %s", household.FrozenBy, claim.Warning), "; ")
+		case household.ID != 0 && claim.Warning != "":
+			claim.Warning += "; the account is enrolled as " + formatHousehold(household)
 		}
 		reference, source := office.NormalizeClaimReference(claim.Reference), sources[claim.Recipient]
 		for _, other := range earlier {

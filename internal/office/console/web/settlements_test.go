@@ -235,3 +235,13 @@ func TestBankFilesHaveTheirOwnNamesAndStayListed(t *testing.T) {
 		}
 	})
 }
+
+func TestReviewPointsOutAccountsThatMayNotBeShops(t *testing.T) {
+	runSite(t, 2, func(_ *testing.T, s *site) {
+		s.importHouseholds(2)
+		s.submitForm("registrar", "/households/1/freeze")
+		form := buildSettlement("100008,1,A,Bakery,00111\n100105,1,B,Grocer,00222\n100202,1,C,Market,00333\n", "3", "3")
+		s.submitForm("finance", "/settlements", form...)
+		s.reviewRequest(0, form[4:]...).require(http.StatusOK, "100008: the account is frozen", "enrolled as household H-1", "100202: this is the office's own")
+	})
+}

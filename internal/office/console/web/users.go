@@ -44,6 +44,8 @@ func (c *call) showHome() error {
 		return c.redirect("/payouts")
 	case roles.HasAny("registrar"):
 		return c.redirect("/households")
+	case !roles.HasAny("administrator"):
+		return errors.New("the role amounts has no page of its own; ask an administrator to add the role registrar")
 	}
 	return c.redirect("/users")
 }
