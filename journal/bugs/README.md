@@ -259,6 +259,7 @@ Each file records one fault: how it showed, its cause, and the fix with its test
 
 ## Payout names and repeated payouts
 
+- [A paid file with every amount changed was approved without a question](every-amount-changed.md)
 - [An offline proposal paid a name of 0.1.0 again](offline-arabic-name-pays-again.md)
 - [The name of an old payout covered too much](old-payout-order.md)
 - [Payout names that could not be typed](payout-name-unreachable.md)
@@ -269,6 +270,8 @@ Each file records one fault: how it showed, its cause, and the fix with its test
 
 ## The office's commands and reports
 
+- [`payout run` reported a reversed row as paid](reversed-row-reported-paid.md)
+- [`export chain` extended a file with a damaged certificate](export-extends-damaged-certificate.md)
 - [A chain export could not be resumed](chain-export-file.md)
 - [`export payout` called a row of a closed payout `rejected`](closed-payout-export.md)
 - [Unreachable validators delayed a freeze](freeze-behind-dead-hosts.md)
@@ -277,6 +280,17 @@ Each file records one fault: how it showed, its cause, and the fix with its test
 - [The office called paid rows unpaid](office-stale-answers.md)
 - [Outputs replaced an input, or were lost silently](output-files.md)
 - [A repeated submission misreported what had executed](repeated-submission.md)
+
+## The console's records, freezes and settlements
+
+- [A full disk committed half of an update of the console's records](half-committed-update.md)
+- [Empty, incomplete or replaced records passed for good ones](incomplete-records.md)
+- [One payout file crashed the console at every start](upload-crash-loop.md)
+- [An unfreeze was signed long after its click, and lifted a later freeze](unfreeze-signed-late.md)
+- [A restore let a shop be paid twice, or never](reference-only-in-records.md)
+- [The record of who has the bank's file was false](false-download-record.md)
+- [Wrong statuses in the console never healed](statuses-that-never-healed.md)
+- [A double click in the console reported a failure for what had worked](console-double-click.md)
 
 ## Reading spreadsheets
 
