@@ -7,6 +7,8 @@ A language model found this on release 0.5.0, with real processes and in a brows
 **Fix.** The inbox builds the file, has the console record the download, and only then sends it. The console refuses if another approver has downloaded it since the page was shown. The name has the proposal's salt.
 Every settlement whose file nobody has downloaded stays listed.
 
+A language model then found that an inbox of 0.5.0 still got the file, and never made the second call. The calls now have a version, and each side refuses another.
+
 **Limit.** A browser that is closed between the record and the transfer leaves a download without a file. The downloads that 0.5.0 recorded stay as they are, since nothing shows which of them failed.
 
-**Tests.** `TestEachDownloadThatSucceededIsRecorded` and `TestBankFilesHaveTheirOwnNamesAndStayListed`.
+**Tests.** `TestEachDownloadThatSucceededIsRecorded`, `TestInboxOfAnotherReleaseGetsNoBankFile` and `TestBankFilesHaveTheirOwnNamesAndStayListed`.

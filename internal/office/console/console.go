@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"os"
 	"path/filepath"
 
 	"github.com/gofrs/flock"
@@ -53,16 +54,20 @@ func Serve(ctx context.Context, options Options) (err error) {
 	if options.Administrator == "" && !records.Exists(options.Directory) {
 		return fmt.Errorf("%s holds no records; to create them, name their first administrator with --administrator", options.Directory)
 	}
-	store, err := records.Open(options.Directory, options.Passphrase)
-	if err != nil {
+	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, store.Close()) }()
+	// The lock precedes the migration, since the other console may be of an earlier release.
 	lock := flock.New(filepath.Join(options.Directory, "serve.lock"))
 	if isLocked, err := lock.TryLock(); !isLocked {
 		return errors.Join(fmt.Errorf("another console serves %s", options.Directory), err)
 	}
 	defer lock.Close()
+	store, err := records.Open(options.Directory, options.Passphrase)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, store.Close()) }()
 	runner, err := jobs.NewRunner(ctx, options.Config, store)
 	if err != nil {
 		return err

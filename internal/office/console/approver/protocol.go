@@ -24,15 +24,21 @@ import (
 //	POST /approvals/ID/download    a DownloadNotice, once the bank's file is built
 //	POST /approvals/settlements    a SettlementCopy that has executed, and that the console lacks
 //
-// Each call has the header "Authorization: Approver KEY TIME SIGNATURE".
+// Each call has the header "Authorization: Approver KEY TIME SIGNATURE". Calls and responses have VersionHeader.
 
 const (
 	// MaxMessageSize exceeds a correction of payout.MaxRowCount rows.
 	MaxMessageSize = 256 << 20
 
+	// VersionHeader holds Version. Release 0.5.0 has none, and records a download in another call.
+	VersionHeader = "Mixledger-Inbox-Version"
+	Version       = "2"
+
 	authorizationFormat = "Approver %x %d %x"
 	maxClockDifference  = 5 * time.Minute
 )
+
+var errOtherVersion = errors.New("the inbox and the console are of different releases; update the older one")
 
 // Entry describes a request in the console's words, which nobody signs.
 type Entry struct {
@@ -152,11 +158,15 @@ func computeCallDigest(chainID chain.Hash, request *http.Request, seconds int64)
 // SignCall adds the Authorization header of key to request.
 func SignCall(chainID chain.Hash, key ed25519.PrivateKey, request *http.Request) {
 	now := time.Now().Unix()
+	request.Header.Set(VersionHeader, Version)
 	request.Header.Set("Authorization", fmt.Sprintf(authorizationFormat, key.Public(), now, ed25519.Sign(key, computeCallDigest(chainID, request, now))))
 }
 
 // VerifyCall returns the key that has signed request.
 func VerifyCall(chainID chain.Hash, request *http.Request) (chain.Key, error) {
+	if request.Header.Get(VersionHeader) != Version {
+		return chain.Key{}, errOtherVersion
+	}
 	var key, signature []byte
 	var seconds int64
 	_, err := fmt.Sscanf(request.Header.Get("Authorization"), authorizationFormat, &key, &seconds, &signature)

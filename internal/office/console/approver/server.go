@@ -123,6 +123,8 @@ func (s *Server) callConsole(ctx context.Context, method, path string, body []by
 	data, err := io.ReadAll(io.LimitReader(response.Body, MaxMessageSize))
 	if err == nil && response.StatusCode != http.StatusOK {
 		return fmt.Errorf("the console refused: %.1000s", data)
+	} else if err == nil && response.Header.Get(VersionHeader) != Version {
+		return errOtherVersion
 	} else if err != nil || result == nil {
 		return err
 	}

@@ -156,7 +156,7 @@ func Restore(ctx context.Context, backupPath, directory, passphrase string) erro
 	if signature, err := hex.DecodeString(archive.Comment); err != nil || !ed25519.Verify(key.Public().(ed25519.PublicKey), digest, signature) {
 		return fmt.Errorf("%s was modified after it was written", backupPath)
 	}
-	// A snapshot is complete without a write-ahead log.
+	// A snapshot has the mark of records that are in use, but is complete without their write-ahead log.
 	if err := vfs.CreateFile(filepath.Join(temporaryDirectory, databaseFileName+logSuffix), nil, 0o600); err != nil {
 		return err
 	}

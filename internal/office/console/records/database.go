@@ -22,8 +22,9 @@ import (
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
-// The database file never exists without its schema, and from schema version 2 on never without its write-ahead log.
-// So a directory that lacks either is an incomplete copy. It is refused before SQLite can create or delete a file there.
+// The database file never exists without its schema, and says whether it is in use, when its write-ahead log may hold
+// changes. So an empty file, or one in use without that log, is an incomplete copy. It is refused before SQLite can
+// create or delete a file beside it.
 
 const (
 	databaseFileName = "records.db"
@@ -35,6 +36,10 @@ const (
 	maxValueSize        = maxConnectionMemory / 4
 	// maxIdleLogSize is the size to which SQLite truncates a larger write-ahead log once it starts that log again.
 	maxIdleLogSize = 64 << 20
+
+	// The header's application ID is 1 from Open to Close.
+	markInUse  = `PRAGMA application_id = 1;`
+	markClosed = `PRAGMA application_id = 0;`
 )
 
 var (
@@ -148,9 +153,10 @@ func checkComplete(path string, key ed25519.PrivateKey) (fs.FileInfo, error) {
 	if err != nil {
 		return nil, err
 	}
-	var version int
-	if err = errors.Join(pool.QueryRow(`PRAGMA user_version`).Scan(&version), pool.Close()); err == nil && version != 1 {
-		err = fmt.Errorf("%s is missing, and may hold the latest changes; %s", databaseFileName+logSuffix, remedy)
+	var isInUse bool
+	if err = errors.Join(pool.QueryRow(`PRAGMA application_id`).Scan(&isInUse), pool.Close()); err == nil && isInUse {
+		err = fmt.Errorf("%s is missing, and may hold the latest changes; %s. Only if version 0.5.0 has opened this very directory last, "+
+			"it has removed that file without loss, and an empty one can take its place", databaseFileName+logSuffix, remedy)
 	}
 	return info, err
 }
@@ -174,7 +180,7 @@ func openDatabase(directory string, key ed25519.PrivateKey) (_ *Store, err error
 		return err
 	})
 	if err != nil {
-		return nil, errors.Join(err, store.Close())
+		return nil, errors.Join(err, store.database.Close())
 	}
 	return store, nil
 }
@@ -192,19 +198,19 @@ func (t *Tx) getSchemaVersion() (int, error) {
 	}
 }
 
-// migrateSchema brings the database to the current schema version, in one transaction.
+// migrateSchema brings the database to the current schema version and marks it as in use, in one transaction.
 func (s *Store) migrateSchema(ctx context.Context) error {
 	if _, err := s.database.ExecContext(ctx, `PRAGMA journal_mode = wal`); err != nil {
 		return err
 	}
 	err := s.Update(ctx, func(tx *Tx) error {
 		version, err := tx.getSchemaVersion()
-		if err != nil || version == schemaVersion {
+		if err = errors.Join(err, tx.execute(markInUse)); err != nil || version == schemaVersion {
 			return err
 		}
 		return errors.Join(tx.execute(schema2), tx.rebuildSearchTexts())
 	})
-	if err == nil { // checkComplete reads the version without the write-ahead log. On a full disk, a later checkpoint stores it.
+	if err == nil { // checkComplete reads the mark without the write-ahead log. On a full disk, a later checkpoint stores it.
 		_, _ = s.database.ExecContext(ctx, `PRAGMA wal_checkpoint`)
 	}
 	return err

@@ -74,7 +74,7 @@ func openAndMigrate(ctx context.Context, directory string, key ed25519.PrivateKe
 		return nil, err
 	}
 	if err := store.migrateSchema(ctx); err != nil {
-		return nil, errors.Join(fmt.Errorf("migrate the records in %s: %w", directory, err), store.Close())
+		return nil, errors.Join(fmt.Errorf("migrate the records in %s: %w", directory, err), store.database.Close())
 	}
 	return store, nil
 }
@@ -93,7 +93,7 @@ func readKey(path, passphrase string) (ed25519.PrivateKey, error) {
 // Close closes the database. It first empties the write-ahead log, unless another process uses that or the disk is full.
 func (s *Store) Close() error {
 	if s.checkFile() == nil {
-		_, _ = s.database.Exec(`PRAGMA busy_timeout = 0; PRAGMA wal_checkpoint(TRUNCATE)`)
+		_, _ = s.database.Exec(`PRAGMA busy_timeout = 0;` + markClosed + `PRAGMA wal_checkpoint(TRUNCATE)`)
 	}
 	return s.database.Close()
 }
@@ -152,7 +152,7 @@ func (s *Store) runTransaction(ctx context.Context, options *sql.TxOptions, run 
 	if err := tx.tx.Commit(); err != nil {
 		if !options.ReadOnly && IsStorageError(err) {
 			// The write-ahead log may hold the whole transaction, which the next recovery would commit. Any write replaces it.
-			_, _ = connection.ExecContext(context.WithoutCancel(ctx), `PRAGMA application_id = 0`)
+			_, _ = connection.ExecContext(context.WithoutCancel(ctx), markInUse)
 		}
 		return err
 	}

@@ -104,7 +104,8 @@ func TestIncompleteCopyIsRefusedAndLeftAsItIs(t *testing.T) {
 			t.Errorf("%s: the write-ahead log has changed", expected)
 		}
 	}
-	requireNoError(t, store.Close())
+	// Release 0.5.0 deletes the empty write-ahead log of records that it refuses.
+	requireNoError(t, errors.Join(store.Close(), os.Remove(filepath.Join(store.directory, databaseFileName+logSuffix))))
 	reopened, err := Open(store.directory, passphrase)
 	requireNoError(t, err)
 	requireNoError(t, reopened.Close())

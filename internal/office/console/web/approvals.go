@@ -29,6 +29,7 @@ func (s *Server) addApprovalRoutes(routes *http.ServeMux) {
 	} {
 		routes.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 			c := &call{Server: s, writer: writer, request: request}
+			writer.Header().Set(approver.VersionHeader, approver.Version)
 			if err := c.authenticateApprover(); err != nil {
 				http.Error(writer, err.Error(), http.StatusForbidden)
 			} else if result, err := handle(c); err != nil {

@@ -245,3 +245,14 @@ func TestReviewPointsOutAccountsThatMayNotBeShops(t *testing.T) {
 		s.reviewRequest(0, form[4:]...).require(http.StatusOK, "100008: the account is frozen", "enrolled as household H-1", "100202: this is the office's own")
 	})
 }
+
+// Release 0.5.0 would build the file without the call that records its download.
+func TestInboxOfAnotherReleaseGetsNoBankFile(t *testing.T) {
+	runSite(t, 1, func(t *testing.T, s *site) {
+		s.settleShop("100008,10,INV-1,Bakery,00111\n", "10")
+		request := buildRequest(t, http.MethodPost, "/approvals/1/bank")
+		approver.SignCall(s.network.Genesis.ID(), apitest.DeriveKey("approver-1"), request)
+		request.Header.Del(approver.VersionHeader)
+		s.serveRequest(s.server, request).require(http.StatusForbidden, "different releases")
+	})
+}
