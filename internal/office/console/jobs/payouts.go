@@ -58,7 +58,7 @@ func (a *attempt) copyPayout(ctx context.Context, id int64, fileRows []payout.Ro
 		return run, err
 	}
 	record, err := a.session.Client.GetPayout(ctx, ledger.PayoutID(stored.LedgerID))
-	if err != nil {
+	if err != nil || !record.IsApproved() && a.Kind == records.JobRefreshPayout {
 		return run, err
 	} else if !record.IsApproved() {
 		return run, fmt.Errorf("the ledger has no payout %q in %v", stored.Name, record.Block)

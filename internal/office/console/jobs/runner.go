@@ -173,7 +173,8 @@ func (r *Runner) storeResult(ctx context.Context, change func(*records.Tx) error
 // attemptJob executes job once and records the result. A job that stays pending is held back for a block interval.
 func (r *Runner) attemptJob(ctx context.Context, job records.Job) {
 	state, message := records.JobDone, ""
-	if err := r.executeJob(ctx, job); isTransient(err) {
+	// A refresh whose rows do not fit would fill the disk again in every block, and hold up its payout. The next check repeats it.
+	if err := r.executeJob(ctx, job); isTransient(err) && (job.Kind != records.JobRefreshPayout || !records.IsStorageError(err)) {
 		state, message = records.JobPending, describeError(err)
 	} else if err != nil {
 		state, message = records.JobFailed, describeError(err)

@@ -90,11 +90,16 @@ func (t *Tx) GetJob(id int64) (Job, error) {
 	return queryRow(t, (*Job).listFields, selectJob+`WHERE id = ?`, id)
 }
 
-// GetLatestJob returns the first pending job of subject, or else its last job, or else a zero Job. It skips a
-// finished JobRefreshPayout or JobReadRequest, which would hide a failed job from the page that retries it.
+// GetLatestJob returns the first pending job of subject, or else its last job, or else a zero Job. A finished
+// JobRefreshPayout or JobReadRequest counts only if it has failed and is the very last, and hides no user's failed job.
 func (t *Tx) GetLatestJob(subject Subject) (Job, error) {
 	job, err := queryRow(t, (*Job).listFields, selectJob+`WHERE subject = ? AND (state = 'pending' OR kind NOT IN (?, ?))
 		ORDER BY state != 'pending', iif(state = 'pending', id, -id) LIMIT 1`, subject, JobRefreshPayout, JobReadRequest)
+	if job.State == JobDone || errors.Is(err, ErrNotFound) {
+		if last, err := queryRow(t, (*Job).listFields, selectJob+`WHERE subject = ? ORDER BY id DESC LIMIT 1`, subject); last.State == JobFailed {
+			return last, err
+		}
+	}
 	if errors.Is(err, ErrNotFound) {
 		return Job{}, nil
 	}

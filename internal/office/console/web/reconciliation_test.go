@@ -102,6 +102,21 @@ func TestStartRepairsAClosedPayoutWithoutADigest(t *testing.T) {
 	})
 }
 
+func TestRefreshThatTheDiskRefusesIsShownAndRepeated(t *testing.T) {
+	runSite(t, 1, func(_ *testing.T, s *site) {
+		s.approveFirstPayout(10)
+		s.executeAction(office.Action{Kind: ledger.KindClosePayout, PayoutName: "w1"})
+		s.update(func(tx *records.Tx) error { return tx.AddRefreshJob(1) })
+		s.disk.setFailing(true)
+		s.server.runner.Wake()
+		s.waitForJobs()
+		s.disk.setFailing(false)
+		s.requirePage("finance", "/payouts/1", "Reading the ledger did not complete", "disk is full", "Not paid yet")
+		s.submitForm("finance", "/funds/check")
+		s.requirePage("finance", "/payouts/1", "Never paid").requireAbsent("did not complete")
+	})
+}
+
 func TestUploadThatPanicsOrEndsTheProcessFails(t *testing.T) {
 	runSite(t, 1, func(t *testing.T, s *site) {
 		s.server.runner.ProcessUpload = func(context.Context, int64, func(string, int, int)) error { panic("out of memory") }
