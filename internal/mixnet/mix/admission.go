@@ -18,6 +18,10 @@ const (
 	// phoneWireSize is what a phone's slot costs its entry's uplink, with probes and retransmissions. The replies of
 	// one cohort pass their hops in sequence, which idles the uplink for as long as replyWaitSize would occupy it.
 	phoneWireSize, replyWaitSize = 1120, 450
+	// headerWireSize is what the previous block's header adds for a phone that has skipped its slot.
+	headerWireSize = 200
+	// turnStep is the part of the groups by which the window of a chain.Share moves in each slot.
+	turnStep = 0.382
 	// cpuPercent of one core is for the phones. Their datagrams come in bursts, with deadlines.
 	cpuPercent = 50
 	// A phone's slot has phoneDatagramCount datagrams in each direction, with its share of those between validators.
@@ -90,9 +94,10 @@ func (e *entry) computeLoad(sessionCount int) Load {
 	parameters, state, spread := e.latest.state.Directory.Roster.Parameters, e.admission, e.spread
 	e.mutex.Unlock()
 	slotBytes := getSlotBytes(e.config.UplinkBitsPerSecond, parameters) * forwardingPercent / 100
-	admission := Admission{
-		UplinkCapacity: max(int(slotBytes)/(phoneWireSize+replyWaitSize/parameters.GetCohortCount()), 1),
-		MixCapacity:    state.mixCapacity, Demand: max(sessionCount-state.idleCount, 0),
+	phoneSize := phoneWireSize + replyWaitSize/parameters.GetCohortCount()
+	admission := Admission{UplinkCapacity: max(int(slotBytes)/phoneSize, 1), MixCapacity: state.mixCapacity, Demand: max(sessionCount-state.idleCount, 0)}
+	if HoldsReplies(e.config.Genesis) && admission.Demand > admission.UplinkCapacity {
+		admission.UplinkCapacity = computeTurnCapacity(admission.Demand, admission.UplinkCapacity, headerWireSize/float64(phoneSize))
 	}
 	if cost := phoneDatagramCount * costs.GetRoundTripCost(); cost > 0 {
 		if state.isSaturated {
@@ -111,6 +116,13 @@ func (e *entry) computeLoad(sessionCount int) Load {
 		e.config.OnPartialShare()
 	}
 	return Load{share, spread.getLeadSpread(admission.Admitted, costs, parameters), admission}
+}
+
+// computeTurnCapacity returns how many of demand phones fit capacity while they take turns, if one that has skipped the
+// previous slot costs extraCost more. Those are the least of the senders, the waiting phones, and turnStep of all.
+func computeTurnCapacity(demand, capacity int, extraCost float64) int {
+	all, room := float64(demand), float64(capacity)
+	return max(int(max(room/(1+extraCost), (room-extraCost*all)/(1-extraCost), room-extraCost*turnStep*all)), 1)
 }
 
 func (e *entry) getDatagramCosts() DatagramCosts {

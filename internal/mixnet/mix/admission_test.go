@@ -21,7 +21,7 @@ func TestEntryAdmitsThePhonesThatFit(t *testing.T) {
 	}{
 		"a million phones, with a failed entry's cohort": {13_300, 16, slowCosts, chain.Share{}},
 		"a backup of 300,000 phones":                     {5_700, 4, slowCosts, chain.Share{}},
-		"twice the uplink":                               {29_000, 16, slowCosts, chain.Share{Depth: 5, GroupCount: 16}},
+		"twice the uplink":                               {29_000, 16, slowCosts, chain.Share{Depth: 5, GroupCount: 14}},
 		"twice the CPU":                                  {1_660, 1, DatagramCosts{Sending: time.Millisecond}, chain.Share{Depth: 5, GroupCount: 16}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -126,5 +126,25 @@ func TestLoadedEntrySendsTheRepliesAheadOfALateCommit(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestTurnsAndTheirHeadersFillTheCapacity(t *testing.T) {
+	const depth, capacity, extraCost, slotCount = 8, 10_000, 0.2, 200
+	for _, demand := range []int{10_500, 14_000, 20_000, 50_000} {
+		share := chain.Share{Depth: depth, GroupCount: uint8(computeTurnCapacity(demand, capacity, extraCost) << depth / demand)}
+		var cost float64
+		for phone := range uint64(demand) {
+			for slot := uint64(1); slot <= slotCount && phone%50 == 0; slot++ {
+				if seed := phone * 0x9e3779b97f4a7c15; share.Admits(seed, slot) {
+					if cost += 50; !share.Admits(seed, slot-1) {
+						cost += 50 * extraCost
+					}
+				}
+			}
+		}
+		if used := cost / slotCount / capacity; used < 0.97 || used > 1.01 {
+			t.Errorf("%d phones use %.3f of the capacity, expected about 1", demand, used)
+		}
 	}
 }
