@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/coder/websocket"
+
+	"github.com/bilvana/mixledger/internal/chain"
 )
 
 const (
@@ -19,9 +21,17 @@ const (
 	queueLength    = 32
 	// setupTimeout covers the TCP, TLS and HTTP handshakes on a lossy 2G link.
 	setupTimeout = 20 * time.Second
-	// idleTimeout closes a connection that has received nothing for longer than a session lasts.
+	// idleTimeout is longer than a silent session lasts, unless its phone takes turns.
 	idleTimeout = 45 * time.Second
+	// minBlockInterval is assumed for a shorter or an unknown one.
+	minBlockInterval = 10 * time.Second
 )
+
+// computeSilenceTimeout returns the time without a message after which a connection is closed. A phone that skips slots
+// sends nothing in them, and a new connection would take longer than the lead of its next packet.
+func computeSilenceTimeout(blockInterval time.Duration) time.Duration {
+	return max(idleTimeout, blockInterval*9/2) + chain.MaxSkippedSlots*max(blockInterval, minBlockInterval)
+}
 
 // stream is one connection's outgoing queue.
 type stream chan queuedMessage
@@ -49,7 +59,7 @@ func (s stream) run(ctx context.Context, conn *websocket.Conn, blockInterval tim
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer func() { _ = conn.CloseNow() }() // The peer learns nothing from a closing handshake.
-	timeout := max(idleTimeout, blockInterval*9/2)
+	timeout := computeSilenceTimeout(blockInterval)
 	idleTimer := time.AfterFunc(timeout, cancel)
 	defer idleTimer.Stop()
 	go func() {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/base/pipelistener"
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/transport/udp"
 )
 
@@ -77,7 +78,10 @@ func TestDatagramsShareOneConnectionUntilItIsIdle(t *testing.T) {
 				t.Fatalf("datagram of %d bytes did not return", size)
 			}
 		}
-		time.Sleep(idleTimeout + 15*time.Second)
+		if time.Sleep((chain.MaxSkippedSlots + 1) * minBlockInterval); !echo(10) || listener.dialCount.Load() != 1 {
+			t.Fatalf("the longest gap between two turns took %d dials, expected 1", listener.dialCount.Load())
+		}
+		time.Sleep(computeSilenceTimeout(0) + 15*time.Second)
 		if count, _ := server.GetStatistics(); count != 0 || listener.dialCount.Load() != 1 || !echo(10) {
 			t.Errorf("%d connections are open after %d dials, expected 0, 1 and then a new one", count, listener.dialCount.Load())
 		}
