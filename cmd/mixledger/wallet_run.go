@@ -7,7 +7,10 @@ import (
 	"io"
 	"net/netip"
 	"os"
+	"os/signal"
+	"syscall"
 
+	"github.com/bilvana/mixledger/internal/base/logqueue"
 	"github.com/bilvana/mixledger/internal/base/textfile"
 	"github.com/bilvana/mixledger/internal/wallet"
 	"github.com/bilvana/mixledger/internal/wallet/walletweb"
@@ -24,7 +27,6 @@ type walletRunCommand struct {
 func (c *walletRunCommand) buildConfig(ctx context.Context) (config wallet.ProcessConfig, err error) {
 	config = wallet.ProcessConfig{
 		Directory: c.Directory, Passphrase: os.Getenv(passphraseVariable), IsOffline: c.Offline,
-		OnNotification: func(message string) { fmt.Fprintln(standardOutput, message) },
 	}
 	if c.GenesisPath != "" && !wallet.IsCreated(c.Directory) {
 		config.Genesis, err = textfile.ReadFile(c.GenesisPath, textfile.MaxSettingsSize)
@@ -40,6 +42,11 @@ func (c *walletRunCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// A reader of the output that has gone or stalled must not stop the phone just when money arrives.
+	signal.Ignore(syscall.SIGPIPE)
+	notifications := logqueue.NewWriter(os.Stdout)
+	defer notifications.Drain(logDrainTimeout)
+	config.OnNotification = func(message string) { fmt.Fprintln(notifications, message) }
 	process, err := wallet.OpenProcess(ctx, config)
 	if err == nil && process.GetStep() == wallet.StepUnlock {
 		var passphrase string
