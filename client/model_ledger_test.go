@@ -112,12 +112,13 @@ func (l *modelLedger) GetScheduledTime() time.Duration {
 func (l *modelLedger) GetNetworkTime() time.Time {
 	return l.genesis.GetSlotStart(uint64(len(l.blocks)))
 }
-func (l *modelLedger) GetFirstAnswerTime() time.Time { return time.Time{} }
-func (l *modelLedger) GetWorkingSince() time.Time    { return time.Time{} }
-func (l *modelLedger) RouteToGuard(uint64)           {}
-func (l *modelLedger) RecordQueryProgress(uint64)    {}
-func (l *modelLedger) RecordQueryPart(bool)          {}
-func (l *modelLedger) ResetGuard(uint64)             {}
+func (l *modelLedger) GetFirstAnswerTime() time.Time   { return time.Time{} }
+func (l *modelLedger) GetWorkingSince() time.Time      { return time.Time{} }
+func (l *modelLedger) CountSkippedSlots(time.Time) int { return 0 }
+func (l *modelLedger) RouteToGuard(uint64)             {}
+func (l *modelLedger) RecordQueryProgress(uint64)      {}
+func (l *modelLedger) RecordQueryPart(bool)            {}
+func (l *modelLedger) ResetGuard(uint64)               {}
 
 // modelWallet is one store, and its wallet while that is open.
 type modelWallet struct {

@@ -43,6 +43,25 @@ var reservePercents = [priorityCount]int{
 	priorityOnion: 50, priorityHandshake: 50, priorityLookup: 25, priorityFallbackPoll: 18, priorityPoll: 10,
 }
 
+// fallbackReservePercent of the budget holds one poll over the fallback in each slot.
+const fallbackReservePercent = 50
+
+func (c *Connection) usesFallback() bool {
+	return c.entries.current != nil && c.entries.current.endpoint.isFallback
+}
+
+// getReservePercent applies reservePercents, unless the session uses the fallback. UDP polls then show nothing, and
+// all other datagrams leave room for the polls over the fallback.
+func (c *Connection) getReservePercent(level priority) int {
+	switch {
+	case !c.usesFallback():
+		return reservePercents[level]
+	case level == priorityFallbackPoll && c.isPolling():
+		return 0
+	}
+	return max(reservePercents[level], fallbackReservePercent)
+}
+
 type expense struct {
 	at   time.Time
 	size int
@@ -89,7 +108,7 @@ func (c *Connection) canAfford(size int, level priority) bool {
 		return false
 	}
 	limit := c.computeBudget()
-	fits := budget.fits(now, budgetSlots*interval, size, limit*reservePercents[level]/100, limit)
+	fits := budget.fits(now, budgetSlots*interval, size, limit*c.getReservePercent(level)/100, limit)
 	if !fits {
 		budget.refusedAt[level] = now
 	}
@@ -108,7 +127,7 @@ func (c *Connection) sendDatagram(to endpoint, data []byte, level priority) {
 		return
 	}
 	cost := udp.Datagram{Address: to.address, Data: data}.WireSize()
-	isPromptQuery := level == priorityPoll && !to.isFallback && c.entries.searchRound <= promptRoundCount
+	isPromptQuery := level == priorityPoll && (!to.isFallback || c.usesFallback()) && c.entries.searchRound <= promptRoundCount
 	if level == priorityPoll && to.isFallback {
 		// The datagram leaves only if the validator accepts the connection.
 		cost, level = max(cost, fallbackSetupSize), priorityFallbackPoll

@@ -132,3 +132,23 @@ func TestPhoneLeavesAnEntryThatDoesNotReturnFromABlackout(t *testing.T) {
 		n.WaitUntil("the phone is ready", slotLength*3/2, func() bool { return phone.GetStatus().Ready })
 	})
 }
+
+func TestPhoneOnTheFallbackResumesSoonAfterAnOutageOfAnyLength(t *testing.T) {
+	runNetwork(t, 8, disableLoops, func(n *testNetwork) {
+		phone := n.newPhone(0, lossless)
+		phone.settings.TimingSeed = [32]byte{1}
+		fallback := phone.addFallback()
+		phone.start()
+		n.Update(func() { phone.socket.IsOffline = true })
+		for outage := 20 * time.Second; outage < 2*time.Minute; outage += 9 * time.Second {
+			phone.waitForFallback(true, 4*slotLength)
+			time.Sleep(3 * slotLength)
+			n.Update(func() { fallback.IsOffline = true })
+			time.Sleep(outage)
+			n.Update(func() { fallback.IsOffline = false })
+			if elapsed := n.WaitUntil("the phone is ready", 6*slotLength, func() bool { return phone.GetStatus().Ready }); elapsed > 2*slotLength {
+				n.t.Errorf("the phone took %v to resume after %v, expected at most %v", elapsed, outage, 2*slotLength)
+			}
+		}
+	})
+}

@@ -127,7 +127,7 @@ func (c *Connection) scheduleUDPRetry(now time.Time, adopted *session) {
 		return
 	}
 	if c.isUDPBlocked() {
-		state.udpRetryAt = now.Add(blockedUDPRetrySlots * interval)
+		state.udpRetryAt, state.udpRetrySlots = now.Add(blockedUDPRetrySlots*interval), maxUDPRetrySlots
 		return
 	}
 	if now.Sub(state.udpRetryAt) > maxUDPRetrySlots*interval {

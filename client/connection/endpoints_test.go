@@ -9,6 +9,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/lab/phonenet"
+	"github.com/bilvana/mixledger/internal/transport/phonelink"
 	"github.com/bilvana/mixledger/internal/transport/resolver"
 )
 
@@ -154,4 +155,28 @@ func TestPhoneFallsBackIfOnlyItsHandshakesPassOverUDP(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRetriesOfBlockedUDPStayRare(t *testing.T) {
+	runNetwork(t, 1, useQuietParameters, func(n *testNetwork) {
+		phone := n.newPhone(0, lossless)
+		phone.addFallback()
+		phone.start()
+		n.Update(func() {
+			phone.socket.Impair = func(isUplink bool, size int) (time.Duration, bool) {
+				return 0, isUplink && size != phonelink.InitiationSize
+			}
+		})
+		phone.waitForFallback(true, 8*slotLength)
+		countSent := func() (count int) {
+			n.Update(func() { count = len(phone.socket.Sent) })
+			return count
+		}
+		time.Sleep(blockedUDPRetrySlots * slotLength)
+		sentCount := countSent()
+		time.Sleep(maxUDPRetrySlots * slotLength)
+		if count := countSent() - sentCount; count == 0 || count > 2 {
+			n.t.Errorf("the phone tried UDP %d times in %d slots, expected once or twice", count, maxUDPRetrySlots)
+		}
+	})
 }

@@ -3,6 +3,7 @@ package connection
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -154,6 +155,59 @@ func TestKnownIssueEntryWithMiddleKeysHoldsAPhoneBeyondItsBound(t *testing.T) {
 				n.t.Fatalf("phone %d has no answer after %d slots", seed, maxCensoredSlots)
 			}
 			n.Require(phone.Close())
+		}
+		knownissue.ExpectFailure(n.t, violation)
+	})
+}
+
+func TestKnownIssuePhonesOfAnOverloadedEntrySkipSlots(t *testing.T) {
+	const phoneCount, slotCount = 4, 8
+	runNetwork(t, 1, useQuietParameters, func(n *testNetwork) {
+		phones := n.connectGroups(phoneCount, 0)
+		n.Validators[0].PhoneCapacity.Store(phoneCount / 2)
+		time.Sleep(2 * slotLength)
+		var counts []uint64
+		for _, usage := range n.measureUsage(phones, slotCount) {
+			counts = append(counts, usage.PacketsSent)
+		}
+		var violation error
+		if slices.Min(counts) < slotCount {
+			violation = fmt.Errorf("the phones sent %v packets in %d slots", counts, slotCount)
+		}
+		knownissue.ExpectFailure(n.t, violation)
+	})
+}
+
+func TestKnownIssuePhoneLeavesAnOverloadedEntryForAFullOne(t *testing.T) {
+	runNetwork(t, 3, useQuietParameters, func(n *testNetwork) {
+		phones := n.connectGroups(2, 0)
+		phones[0].mutex.Lock()
+		firstBackup := phones[0].entries.ranking[1]
+		phones[0].mutex.Unlock()
+		n.connectGroups(2, firstBackup)
+		n.Validators[0].PhoneCapacity.Store(1)
+		n.Validators[firstBackup].PhoneCapacity.Store(2)
+		timeout := (minOverloadedPeriods + 4) * overloadPeriodSlots * slotLength
+		getNewEntry := func() int { return max(phones[0].GetStatus().Entry, phones[1].GetStatus().Entry) }
+		n.WaitUntil("a phone leaves its entry", timeout, func() bool { return getNewEntry() > 0 })
+		var violation error
+		if getNewEntry() == int(firstBackup) {
+			violation = fmt.Errorf("a phone has moved to entry %d, which has no room, although another has", firstBackup)
+		}
+		knownissue.ExpectFailure(n.t, violation)
+	})
+}
+
+func TestKnownIssueFirstMinuteWithoutAnEntryRaisesTheUpload(t *testing.T) {
+	runNetwork(t, 8, disableLoops, func(n *testNetwork) {
+		phone := n.connectPhone(0, lossless)
+		time.Sleep(3 * slotLength)
+		measureUpload := func() uint64 { return n.measureUsage([]*testPhone{phone}, 6)[0].BytesSent }
+		usual := measureUpload()
+		n.setDead(len(n.Validators), true)
+		var violation error
+		if size := measureUpload(); size > usual*5/4 {
+			violation = fmt.Errorf("the phone sent %d B in the first minute, and usually %d B", size, usual)
 		}
 		knownissue.ExpectFailure(n.t, violation)
 	})

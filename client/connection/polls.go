@@ -131,7 +131,8 @@ func (c *Connection) handlePollResponse(now time.Time, query statusQuery, status
 	state.answeredSockets |= socket
 	if query.purpose == queryRoster {
 		if isFirst { // The phone's own link may have returned.
-			c.queryEntry(state.ranking[0], queryAvailability, socket)
+			entry := &c.lightClient.GetView().Roster.Members[state.ranking[0]]
+			c.sendStatusQuery(entry.Address, statusQuery{purpose: queryAvailability, linkKey: entry.LinkKey, isExempt: true}, socket)
 		} else if !now.Before(state.lookupsPausedUntil) {
 			c.startLookup(now, query.to)
 		}

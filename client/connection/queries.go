@@ -40,6 +40,8 @@ type statusQuery struct {
 	to      endpoint
 	// linkKey is that of the entry, and zero for another validator.
 	linkKey chain.Key
+	// isExempt sends it outside the budget.
+	isExempt bool
 }
 
 func (c *Connection) sendStatusQuery(hostPort string, query statusQuery, sockets socketSet) {
@@ -51,10 +53,14 @@ func (c *Connection) sendStatusQuery(hostPort string, query statusQuery, sockets
 	if c.isPolling() {
 		endpoints = endpoints[:min(len(endpoints), 1)] // Their order is random.
 	}
+	level := priorityPoll
+	if query.isExempt {
+		level = priorityExempt
+	}
 	for _, to := range endpoints {
 		query.to, query.request = to, phonelink.NewStatusRequest(query.purpose == queryPath)
 		state.statusQueries = append(state.statusQueries, query)
-		c.sendDatagram(to, slices.Clone(query.request), priorityPoll) // A cookie may change it.
+		c.sendDatagram(to, slices.Clone(query.request), level) // A cookie may change it.
 	}
 	state.statusQueries = slices.Delete(state.statusQueries, 0, max(len(state.statusQueries)-maxStatusQueries, 0))
 }

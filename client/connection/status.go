@@ -156,6 +156,13 @@ func (c *Connection) CountSlotsWithoutBlock() uint64 {
 	return slot - min(slot, header.Slot+uint64(skippedCount))
 }
 
+// CountSkippedSlots returns the number of slots after since that the phone has skipped for an overloaded entry.
+func (c *Connection) CountSkippedSlots(since time.Time) int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.countSkippedSlots(since)
+}
+
 // GetParameters returns the parameters of the latest verified roster.
 func (c *Connection) GetParameters() chain.Parameters {
 	c.mutex.Lock()

@@ -106,6 +106,10 @@ Each file records one fault: how it showed, its cause, and the fix with its test
 
 ## The phone's connection
 
+- [While phones took turns, no query had a result](queries-in-turns.md)
+- [WebSocket phones lost most of their turns](websocket-closed-between-turns.md)
+- [A phone on WebSocket stayed offline for 40 s after an outage](fallback-polls-starved.md)
+- [A phone tried blocked UDP in every slot](udp-retry-every-slot.md)
 - [Short outages moved phones off honest entries](honest-entry-avoided.md)
 - [Reordered headers moved a phone off an honest entry](reordered-header.md)
 - [Sessions outlived their token authority, and not their slots](revoked-token-session.md)
@@ -117,6 +121,7 @@ Each file records one fault: how it showed, its cause, and the fix with its test
 
 ## Leaks
 
+- [The wallet died when money arrived](notification-kills-wallet.md)
 - [Reused exits and alternative mixes stalled and exposed phones](censoring-entry.md)
 - [The wallet's work showed in the times of a phone's datagrams](datagram-timing.md)
 - [A seller's later query showed that a reply had been late](renewed-request-ignores-statement.md)
@@ -126,6 +131,7 @@ Each file records one fault: how it showed, its cause, and the fix with its test
 
 ## The delay after an outage
 
+- [Skipped slots counted as the phone's outage](turns-count-as-outage.md)
 - [A first session with a backup did not record a slow clock](backup-session-loses-clock-lag.md)
 - [A brief outage delayed a payment by up to an hour](brief-outage-delays-an-hour.md)
 - [An overloaded entry delayed a payment by up to an hour](overload-delays-an-hour.md)

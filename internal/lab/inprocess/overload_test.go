@@ -1,10 +1,13 @@
 package inprocess
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/bilvana/mixledger/client"
+	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/lab/longtest"
 )
 
@@ -70,5 +73,26 @@ func TestBlocksResumeAfterValidatorsHadNoCPUTimeForTheirOwnDatagrams(t *testing.
 			t.Fatalf("the height is still %d two slots after the shortage", height)
 		}
 		n.ConfirmPayment(phones[0], "after", 1, 1)
+	})
+}
+
+// The handshakes of all phones at once exceed the CPU time of the entry, and do not take turns as packets do.
+func TestKnownIssueColdStartOfManyPhonesTakesSeveralSlots(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	Run(t, 3, func(t *testing.T, n *Network) {
+		const slotCount = 2
+		n.SetDatagramCost(DatagramCost{PerDatagram: 14 * time.Millisecond})
+		n.sleepUntilSlot(6)
+		var phones []*client.Client
+		for account := range uint32(AccountCount) {
+			phones = append(phones, n.OpenPhone(account))
+		}
+		n.sleepUntilSlot(slotCount)
+		var violation error
+		if waiting := slices.DeleteFunc(phones, func(phone *client.Client) bool { return phone.GetHealth().Ready }); len(waiting) > 0 {
+			violation = fmt.Errorf("%d of %d phones have no session after %d slots", len(waiting), AccountCount, slotCount)
+		}
+		knownissue.ExpectFailure(t, violation)
 	})
 }

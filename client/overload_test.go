@@ -1,0 +1,107 @@
+package client
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/lab/knownissue"
+	"github.com/bilvana/mixledger/internal/lab/phonenet"
+	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
+	"github.com/bilvana/mixledger/internal/transport/phonelink"
+)
+
+// connectPhonesInTurns connects phoneCount phones to an entry that serves one of them in a slot.
+func (n *testNetwork) connectPhonesInTurns(phoneCount uint32) (phones []*testPhone) {
+	for account := range phoneCount {
+		phones = append(phones, n.connectPhone(account, lossless))
+	}
+	time.Sleep(3 * slotLength)
+	n.Validators[0].PhoneCapacity.Store(1)
+	time.Sleep(3 * slotLength)
+	return phones
+}
+
+// No phone sends in two consecutive slots, so none gets the header of a guard's answer with an earlier reply.
+func TestQueriesAreAnsweredWhilePhonesTakeTurns(t *testing.T) {
+	runWithEachAccountCount(t, func(n *testNetwork) {
+		const timeout = 8 * (chain.MaxSkippedSlots + 1) * slotLength
+		phones := n.connectPhonesInTurns(5)
+		seller, checker := phones[0], phones[1]
+		phones[2].pay("sale", newOutput(0, 7))
+		phones[2].waitForStatus("sale", StatusConfirmed, timeout)
+		n.Require(seller.RequestIncoming())
+		n.Require(checker.RequestBalance())
+		n.WaitUntil("the seller has its payment", timeout, func() bool { return len(seller.ListIncoming()) == 1 })
+		n.WaitUntil("the balance is proven", timeout, func() bool { return !checker.GetBalance().QueryPending })
+	})
+}
+
+func TestSkippedSlotsAreNoOutage(t *testing.T) {
+	runNetwork(t, 1, func(parameters *chain.Parameters) { useShortDelays(parameters); phonenet.DisableLoops(parameters) }, func(n *testNetwork) {
+		const turnLength = (chain.MaxSkippedSlots + 1) * slotLength
+		phone := n.connectPhone(0, lossless)
+		time.Sleep(3 * slotLength)
+		n.Update(func() {
+			n.Validators[0].RewriteFrame = func(_ *phonelink.Session, frame []byte) []byte {
+				downlink, err := message.DecodeDownlink(frame, n.Chain.Proof.Header)
+				if err != nil || !downlink.HasLoad() {
+					return frame
+				}
+				downlink.Share = chain.Share{Depth: chain.MaxShareDepth, GroupCount: 1}
+				return downlink.Encode()
+			}
+		})
+		time.Sleep(turnLength)
+		// The link fails for less than maxBriefOutage, and that covers two turns.
+		phone.waitForPacket()
+		time.Sleep(turnLength - slotLength/4)
+		n.Update(func() { phone.socket.IsOffline = true })
+		time.Sleep(slotLength)
+		phone.pay("queued", newOutput(1, 1))
+		time.Sleep(turnLength - slotLength/4)
+		n.Update(func() { phone.socket.IsOffline = false })
+		phone.waitForStatus("queued", StatusConfirmed, 8*turnLength)
+		if leavesAt := readWallet(phone, func(w *wallet) uint64 { return w.history.byKey["queued"].LeavesAt }); leavesAt != 0 {
+			n.t.Errorf("the payment was delayed until slot %d", leavesAt)
+		}
+	})
+}
+
+// Anybody on the phone's path can forge deferrals, so they cannot count as online time.
+func TestKnownIssueLongWaitForAnOverloadedEntryDelaysPayments(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		n.Validators[0].SendDelay.Store(int64(time.Second))
+		phone := n.newPhone(0, lossless).start()
+		phone.pay("queued", newOutput(1, 1))
+		time.Sleep(maxBriefOutage + slotLength)
+		n.Validators[0].SendDelay.Store(0)
+		var violation error
+		if phone.checkSpread("queued") == nil {
+			violation = errors.New("the payment is delayed, although the entry has answered throughout")
+		}
+		knownissue.ExpectFailure(n.t, violation)
+	})
+}
+
+func TestKnownIssueWalletThatIsOpenedInAHaltDelaysItsPayments(t *testing.T) {
+	runNetwork(t, 2, useShortDelays, func(n *testNetwork) {
+		phone := n.connectPhone(0, lossless)
+		time.Sleep(20 * slotLength)
+		n.setBlackout(true)
+		time.Sleep(5 * time.Minute)
+		phone.start().pay("queued", newOutput(9, 1))
+		time.Sleep(5 * time.Minute)
+		// The phone's first session follows the first block.
+		n.Update(func() { phone.socket.IsOffline = true })
+		n.setBlackout(false)
+		n.Update(func() { n.IsHalted = false })
+		time.Sleep(2 * slotLength)
+		var violation error
+		if phone.checkSpread("queued") == nil {
+			violation = errors.New("the payment is delayed, although the phone has missed only two blocks")
+		}
+		knownissue.ExpectFailure(n.t, violation)
+	})
+}
