@@ -44,7 +44,7 @@ func (c *walletRunCommand) Run(ctx context.Context) error {
 	}
 	// A reader of the output that has gone or stalled must not stop the phone just when money arrives.
 	signal.Ignore(syscall.SIGPIPE)
-	notifications := logqueue.NewWriter(os.Stdout)
+	notifications := logqueue.NewWriter(standardOutput)
 	defer notifications.Drain(logDrainTimeout)
 	config.OnNotification = func(message string) { fmt.Fprintln(notifications, message) }
 	process, err := wallet.OpenProcess(ctx, config)

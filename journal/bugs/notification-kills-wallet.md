@@ -6,6 +6,6 @@
 
 **Cause.** A write to a closed standard output raises SIGPIPE, which only a validator ignored. A reader that had stalled would have blocked the background checks.
 
-**Fix.** `wallet run` ignores the signal, and prints notifications through the queue that a validator's log uses. A notification that nobody reads is lost.
+**Fix.** `wallet run` ignores the signal, and prints notifications through the queue that a validator's log uses. A notification that nobody reads is lost, and the exit status later says so.
 
 **Test.** `TestWalletOutlivesTheReaderOfItsOutput` in `test/office`.
