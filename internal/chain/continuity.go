@@ -9,12 +9,12 @@ import (
 // A proposal can wait for days, and a halted chain cannot undo it. So each validator compares the resulting roster with
 // the members that run when it votes for the change. Its view is its own, so this is no rule of a block's validity.
 
-// Presence is one validator's view of who would run under a later roster.
+// Presence is what the members of Roster.ListNewcomers have answered at their addresses. It holds IDs of the later roster.
 type Presence struct {
-	// Voters holds the current members that it reaches and that can vote.
-	Voters Bitmap
-	// Responders holds the members of Roster.ListNewcomers that answer at their addresses.
 	Responders Bitmap
+	// Stale holds the responders without their signing state, which vote only after the others have saved a block.
+	// Copies holds those whose directory is a copy, which only a trusted third of the stake can confirm.
+	Stale, Copies Bitmap
 }
 
 // ListNewcomers returns the members of next that r lacks, or has with other keys or another address.
@@ -28,21 +28,31 @@ func (r *Roster) ListNewcomers(next *Roster) (newcomers Bitmap) {
 	return newcomers
 }
 
-// CheckContinuity returns an error if blocks or payments would stop under the roster next.
-func (d *Directory) CheckContinuity(next *Roster, presence Presence) error {
+// CheckContinuity returns an error if blocks or payments would stop under the roster next. voters holds the current members
+// that this validator reaches and that can vote.
+func (d *Directory) CheckContinuity(next *Roster, voters Bitmap, presence Presence) error {
 	newcomers := d.Roster.ListNewcomers(next)
 	continuing := next.occupied.Subtract(newcomers)
-	voters, responders := presence.Voters.Intersect(continuing), presence.Responders.Intersect(newcomers)
-	running := voters.Union(responders)
-	missing := next.occupied.Subtract(running)
-	if stake := next.SumStake(running); !next.IsQuorum(stake) {
-		return fmt.Errorf("blocks would stop: members that run would hold stake %d of %d, expected more than two-thirds; not running at their addresses: %s",
-			stake, next.totalStake, next.formatNames(missing))
+	voters, responders := voters.Intersect(continuing), presence.Responders.Intersect(newcomers)
+	running, usable := voters.Union(responders), responders.Subtract(presence.Stale)
+	describeMissing := func(usable Bitmap) (text string) {
+		if missing := next.occupied.Subtract(running); missing != (Bitmap{}) {
+			text = "; not running at their addresses: " + next.formatNames(missing)
+		}
+		if unusable := responders.Subtract(usable); unusable != (Bitmap{}) {
+			text += "; running from an emptied or copied directory, which cannot vote at once: " + next.formatNames(unusable)
+		}
+		return text
+	}
+	if stake := next.SumStake(voters.Union(usable)); !next.IsQuorum(stake) {
+		return fmt.Errorf("blocks would stop: members that run would hold stake %d of %d, expected more than two-thirds%s",
+			stake, next.totalStake, describeMissing(usable))
 	}
 	// A newcomer's disk is confirmed by a trusted third of the stake, or else by every member.
-	if stake := next.SumStake(voters); !next.IncludesHonest(stake) && missing != (Bitmap{}) {
-		return fmt.Errorf("blocks would stop: members that already vote would hold stake %d of %d, less than a third, so every member must run; "+
-			"not running at their addresses: %s", stake, next.totalStake, next.formatNames(missing))
+	usable = usable.Subtract(presence.Copies)
+	if stake := next.SumStake(voters); !next.IncludesHonest(stake) && voters.Union(usable) != next.occupied {
+		return fmt.Errorf("blocks would stop: members that already vote would hold stake %d of %d, less than a third, so every member must run%s",
+			stake, next.totalStake, describeMissing(usable))
 	}
 	mixes, absent := voters.Intersect(d.Live).Union(responders), d.ListAbsentMembers()
 	for layer := LayerEntry; layer <= LayerExit; layer++ {

@@ -35,7 +35,7 @@ func (n *Node) createLookupReader() func(epoch uint32) []byte {
 		if epoch == DescriptorEpoch {
 			return getDescriptor()
 		} else if epoch == presenceEpoch {
-			return derivePresenceToken(n.genesis.ID(), n.transport.linkKey)
+			return append(derivePresenceToken(n.genesis.ID(), n.transport.linkKey), byte(n.getPresenceState()))
 		}
 		transition, _ := n.ReadTransition(epoch)
 		return transition

@@ -20,7 +20,7 @@ const (
 )
 
 var (
-	errNotMember = errors.New("this validator is not a member")
+	errNotMember            = errors.New("this validator is not a member")
 	errRemovedDuringRequest = errors.New("this validator is not a member any more, and cannot learn whether a block held the request before its removal; " +
 		"ask another operator")
 )

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/transport/egress"
 	"github.com/bilvana/mixledger/internal/transport/phonelink"
 	"github.com/bilvana/mixledger/internal/transport/resolver"
@@ -17,11 +18,31 @@ import (
 // A validator has no link to a candidate, or to a member at a new address. A lookup shows whether it runs there.
 
 const (
-	// presenceEpoch is the roster epoch for which a lookup returns the result of derivePresenceToken.
+	// presenceEpoch is the roster epoch for which a lookup returns the result of derivePresenceToken, and a presenceState.
 	presenceEpoch = DescriptorEpoch - 1
 	// A probe sends presenceAttemptCount requests, presenceInterval apart.
 	presenceAttemptCount, presenceInterval = 4, 500 * time.Millisecond
 )
+
+// presenceState says whether a validator could vote once it is linked.
+type presenceState uint8
+
+const (
+	presenceUnanswered presenceState = iota
+	presenceReady
+	presenceCopy
+	presenceStale
+)
+
+func (n *Node) getPresenceState() presenceState {
+	switch status := n.replicaStatus.Load(); {
+	case status.Disk == protocol.DiskStale.String():
+		return presenceStale
+	case status.DiskIsCopy:
+		return presenceCopy
+	}
+	return presenceReady
+}
 
 // derivePresenceToken differs for a validator that could not link, since it has another genesis, format or key.
 func derivePresenceToken(chainID chain.Hash, linkKey chain.Key) []byte {
@@ -49,8 +70,8 @@ func (p *presenceProbes) handleDatagram(data []byte) (isConsumed bool) {
 	return false
 }
 
-// probeMember returns the addresses of member if it answers at one of them.
-func (n *Node) probeMember(ctx context.Context, member chain.Member) []netip.AddrPort {
+// probeMember returns the addresses of member, and its state if it answers at one of them.
+func (n *Node) probeMember(ctx context.Context, member chain.Member) ([]netip.AddrPort, presenceState) {
 	addresses := resolver.ParseLiteral(member.Address)
 	if addresses == nil {
 		addresses, _ = resolver.LookUp(ctx, member.Address) // A name without addresses gets no request.
@@ -63,36 +84,45 @@ func (n *Node) probeMember(ctx context.Context, member chain.Member) []netip.Add
 		select {
 		case response := <-responses:
 			// A new Lookup parses it, since handleDatagram may still read this one.
-			if token, _ := new(phonelink.Lookup).AddResponse(response); bytes.Equal(token, derivePresenceToken(n.genesis.ID(), member.LinkKey)) {
-				return addresses
+			answer, _ := new(phonelink.Lookup).AddResponse(response)
+			if state, found := bytes.CutPrefix(answer, derivePresenceToken(n.genesis.ID(), member.LinkKey)); found && len(state) == 1 {
+				return addresses, min(presenceState(state[0]), presenceStale)
 			}
-			return nil
+			return nil, presenceUnanswered
 		case <-time.After(presenceInterval):
 		case <-ctx.Done():
 		}
 	}
-	return nil
+	return nil, presenceUnanswered
 }
 
-// probeNewcomers returns chain.Presence.Responders for a change from roster to next, and the addresses of the others
-// among them by link key. This validator counts as one, since its router may not return its own request.
-func (n *Node) probeNewcomers(ctx context.Context, roster, next *chain.Roster) (responders chain.Bitmap, addresses map[chain.Key][]netip.AddrPort) {
+// probeNewcomers returns the presence of the newcomers in a change from roster to next, and the addresses of the
+// responders by link key. This validator does not ask itself, since its router may not return the request.
+func (n *Node) probeNewcomers(ctx context.Context, roster, next *chain.Roster) (presence chain.Presence, addresses map[chain.Key][]netip.AddrPort) {
 	var probes sync.WaitGroup
-	results := make([][]netip.AddrPort, len(next.Members))
-	for id := range roster.ListNewcomers(next).All() {
+	results, states := make([][]netip.AddrPort, len(next.Members)), make([]presenceState, len(next.Members))
+	newcomers := roster.ListNewcomers(next)
+	for id := range newcomers.All() {
 		if next.Members[id].LinkKey == n.transport.linkKey {
-			responders.Set(id)
+			states[id] = n.getPresenceState()
 		} else {
-			probes.Go(func() { results[id] = n.probeMember(ctx, next.Members[id]) })
+			probes.Go(func() { results[id], states[id] = n.probeMember(ctx, next.Members[id]) })
 		}
 	}
 	probes.Wait()
 	addresses = make(map[chain.Key][]netip.AddrPort)
-	for id, result := range results {
-		if result != nil {
-			responders.Set(chain.ValidatorID(id))
-			addresses[next.Members[id].LinkKey] = result
+	for id := range newcomers.All() {
+		switch states[id] {
+		case presenceUnanswered:
+			continue
+		case presenceStale:
+			presence.Stale.Set(id)
+		case presenceCopy:
+			presence.Copies.Set(id)
+		case presenceReady:
 		}
+		presence.Responders.Set(id)
+		addresses[next.Members[id].LinkKey] = results[id]
 	}
-	return responders, addresses
+	return presence, addresses
 }

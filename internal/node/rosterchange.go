@@ -132,7 +132,7 @@ func isClosed(done <-chan struct{}) bool {
 	}
 }
 
-// findChange returns the change of key, without Responders, unless the next block may not hold it.
+// findChange returns the change of key, without its Presence, unless the next block may not hold it.
 func (n *Node) findChange(directory *chain.Directory, key changeKey) (checked replica.CheckedChange, proposal *chain.Proposal, found bool) {
 	if key.proposal == 0 {
 		checked, found = n.moves.getMove(directory.Roster, key.mover, n.getSteadyTime())
@@ -166,8 +166,8 @@ func (n *Node) repeatCheck(ctx context.Context, key changeKey) {
 				pause *= historyRecheckSlots
 			}
 		}
-		if state.Directory.CheckContinuity(checked.Next, chain.Presence{Voters: n.replicaStatus.Load().Voters}) != nil {
-			result.checked.Responders, result.addresses = n.probeNewcomers(ctx, state.Directory.Roster, checked.Next)
+		if state.Directory.CheckContinuity(checked.Next, n.replicaStatus.Load().Voters, chain.Presence{}) != nil {
+			result.checked.Presence, result.addresses = n.probeNewcomers(ctx, state.Directory.Roster, checked.Next)
 		}
 		if checked.Expiry.IsZero() {
 			result.checked.Expiry = n.getSteadyTime().Add(checkLifetimeSlots*interval + min(time.Since(startedAt), maxCheckExtensionSlots*interval))
@@ -198,7 +198,7 @@ func (n *Node) explainWait(directory *chain.Directory, open chain.OpenProposal, 
 	if result.err != nil {
 		return result.err
 	}
-	return directory.CheckContinuity(next, chain.Presence{Voters: voters, Responders: result.checked.Responders})
+	return directory.CheckContinuity(next, voters, result.checked.Presence)
 }
 
 func (n *Node) isHalted() bool {

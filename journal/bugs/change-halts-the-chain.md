@@ -9,6 +9,8 @@ Three validators that added seven halted while one of the seven was down, becaus
 
 **Fix.** [Every validator checks a change](../checks-at-application.md) before it prevotes the block: a running quorum, a way to confirm the newcomers' disks, and a mix in each layer. The proposal waits and says why.
 
+Another language-model tester then added a running candidate with an empty `data/`. It abstains until a further block, so the chain halted. A candidate's answer now includes the state of its disk.
+
 **Cost.** A member that the quorum or a layer needs must run before its proposal applies.
 
-**Tests.** `TestChangeWaitsUntilTheResultingRosterHasARunningQuorum`, `TestGrowthBeyondATrustedThirdWaitsForEveryCandidate`, `TestChangeWaitsUntilEachLayerKeepsARunningMix`, `TestProposerCannotSkipTheChecksOfAChange`, and the simulator's departures.
+**Tests.** `TestChangeWaitsUntilTheResultingRosterHasARunningQuorum`, `TestGrowthBeyondATrustedThirdWaitsForEveryCandidate`, `TestChangeWaitsUntilEachLayerKeepsARunningMix`, `TestCandidateWithoutASigningStateIsAddedOnlyBesideAQuorum`, `TestProposerCannotSkipTheChecksOfAChange`, and the simulator's departures.

@@ -16,9 +16,9 @@ import (
 // network. The replica adds chain.Directory.CheckContinuity.
 type CheckedChange struct {
 	Change chain.CertifiedChange
-	// Next is the roster after Change, and Responders is as in chain.Presence.
-	Next       *chain.Roster
-	Responders chain.Bitmap
+	// Next is the roster after Change.
+	Next     *chain.Roster
+	Presence chain.Presence
 	// Approvers is that of the proposal.
 	Approvers chain.Bitmap
 	// Expiry is the local time from which the checks no longer count.
@@ -42,7 +42,7 @@ func needsReadiness(roster *chain.Roster, change *chain.CertifiedChange) bool {
 func (g *guard) listReadyChanges(margin time.Duration) (ready []CheckedChange) {
 	for _, checked := range g.checkedChanges {
 		if checked.Change.Change.Epoch == g.roster.Epoch && g.clock.now.Add(margin).Before(checked.Expiry) &&
-			g.directory.CheckContinuity(checked.Next, chain.Presence{Voters: g.listVoters(), Responders: checked.Responders}) == nil {
+			g.directory.CheckContinuity(checked.Next, g.listVoters(), checked.Presence) == nil {
 			ready = append(ready, checked)
 		}
 	}

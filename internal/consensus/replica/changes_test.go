@@ -17,7 +17,7 @@ func (n *testNetwork) checkMove(lifetime time.Duration, nodes ...*testNode) chai
 	next, err := roster.Apply(move.Change, 0, 0)
 	n.requireNoError(err)
 	for _, node := range nodes {
-		node.SetCheckedChanges(n.now, []CheckedChange{{Change: move, Next: next, Responders: move.Signers, Expiry: n.now.Add(lifetime)}})
+		node.SetCheckedChanges(n.now, []CheckedChange{{Change: move, Next: next, Presence: chain.Presence{Responders: move.Signers}, Expiry: n.now.Add(lifetime)}})
 	}
 	return move.Change
 }

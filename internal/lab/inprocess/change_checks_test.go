@@ -99,6 +99,21 @@ func TestGrowthBeyondATrustedThirdWaitsForEveryCandidate(t *testing.T) {
 	})
 }
 
+func TestCandidateWithoutASigningStateIsAddedOnlyBesideAQuorum(t *testing.T) {
+	t.Parallel()
+	Run(t, 4, func(_ *testing.T, n *Network) {
+		proposal := chain.Proposal{Add: []chain.Member{n.startCandidate(1)}}
+		n.StopValidators(3, 4)
+		n.RequireNoError(n.Validators[4].WipeData())
+		n.StartValidators(4)
+		number := n.OpenProposal(0, proposal)
+		n.ApproveProposal(number, 0, 1, 2)
+		n.requireWaitingProposal(number, "cannot vote at once: candidate-4")
+		n.StartValidators(3)
+		n.WaitForStatus(4, "its votes", func(status node.Status) bool { return status.Ready })
+	})
+}
+
 func TestRemovalOfALastHolderWaitsUnlessTheCheckIsSkipped(t *testing.T) {
 	Run(t, 4, func(t *testing.T, n *Network) {
 		// The successors hold no block yet, so one copy of each block would remain.

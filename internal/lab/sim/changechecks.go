@@ -46,7 +46,7 @@ func (n *node) listCheckedChanges(now time.Time) (changes []replica.CheckedChang
 		if n.skipsChangeChecks() {
 			next = directory.Roster
 		}
-		changes = append(changes, replica.CheckedChange{Change: change, Next: next, Responders: n.listResponders(next), Expiry: now.Add(lifetime)})
+		changes = append(changes, replica.CheckedChange{Change: change, Next: next, Presence: n.probeNewcomers(next), Expiry: now.Add(lifetime)})
 	}
 	for _, move := range sim.pendingMoves {
 		if next, err := directory.Roster.Apply(move.change.Change, 0, 0); err == nil {
@@ -82,15 +82,19 @@ func (sim *simulation) permitsChange(change chain.RosterChange, next *chain.Rost
 	return !isRefused
 }
 
-// listResponders returns the members of next that would answer a lookup of n.
-func (n *node) listResponders(next *chain.Roster) (responders chain.Bitmap) {
+// probeNewcomers returns what the members of next would answer to a lookup of n.
+func (n *node) probeNewcomers(next *chain.Roster) (presence chain.Presence) {
 	sim := n.simulation
 	for _, peer := range sim.nodes {
 		if id, isMember := next.FindVoteKey(peer.validator.member.VoteKey); isMember && peer.replica != nil && !sim.network.isBlocked(peer, n, nil) {
-			responders.Set(id)
+			if presence.Responders.Set(id); peer.isStale() {
+				presence.Stale.Set(id)
+			} else if peer.isCopy {
+				presence.Copies.Set(id)
+			}
 		}
 	}
-	return responders
+	return presence
 }
 
 // forgeReadiness makes the replica of a faulty node propose change, whatever the others say.
@@ -119,7 +123,9 @@ func (sim *simulation) mayChangeWait() bool {
 	for _, n := range sim.nodes {
 		if id, isMember := next.FindVoteKey(n.validator.member.VoteKey); isMember && n.adversary == nil && !n.isStoppedForGood {
 			member := next.Members[id]
-			runningStake, runningLayers[member.Layer] = runningStake+member.Stake, true
+			if runningLayers[member.Layer] = true; !n.isStale() && !n.isCopy {
+				runningStake += member.Stake
+			}
 			if roster.Has(id) && roster.Members[id].VoteKey == member.VoteKey && roster.Members[id].Address == member.Address {
 				continuingStake += member.Stake
 			}

@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
-// In a departure, members with under a third of the stake and some candidates stop for good, after a proposal's approval
-// and before it may apply. Blocks would continue without the change, so they must continue. One proposer skips every check.
+// In a departure, members with under a third of the stake and some candidates stop for good, and other candidates lose
+// their disks, after a proposal's approval and before it may apply.
+// Blocks would continue without the change, so they must continue. One proposer skips every check.
 
 const (
 	departurePeriod = 16 // one seed in so many
@@ -65,7 +67,11 @@ func (sim *simulation) scheduleDeparture() {
 	for _, index := range sim.random.Perm(len(sim.nodes)) {
 		n := sim.nodes[index]
 		if _, isMember := directory.Roster.FindVoteKey(n.validator.member.VoteKey); !isMember {
-			n.isStoppedForGood = sim.random.IntN(4) == 0
+			if n.isStoppedForGood = sim.random.IntN(4) == 0; !n.isStoppedForGood && sim.random.IntN(4) == 0 {
+				n.stop(true)
+				n.disk = vfs.NewMemory()
+				n.start()
+			}
 		} else if stake := n.validator.member.Stake; 3*(departedStake+stake) < directory.Roster.TotalStake() && sim.random.IntN(4) > 0 {
 			n.isStoppedForGood, departedStake = true, departedStake+stake
 		}

@@ -56,6 +56,9 @@ var mutations = []mutation{
 	{"voters trust the proposer's checks of a change", sim.ViolationLiveness, []sourceEdit{
 		{"internal/consensus/replica/height.go", "h.guard.acceptsChange(streamed.Actions.Change)", "true"},
 	}},
+	{"newcomer without a signing state counts as a voter", sim.ViolationLiveness, []sourceEdit{
+		{"internal/chain/continuity.go", "responders.Subtract(presence.Stale)", "responders"},
+	}},
 	{"growth needs no trusted third", sim.ViolationLiveness, []sourceEdit{
 		{"internal/chain/continuity.go", "!next.IncludesHonest(stake) &&", "false &&"},
 	}},
