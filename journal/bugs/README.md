@@ -37,6 +37,7 @@ Each file records one fault: how it showed, its cause, and the fix with its test
 - [Network time kept a clock error for good](network-time.md)
 - [What a distant validator's API accepts reaches no block](distant-api.md)
 - [A slowdown of all validators halted the chain for good](retransmission-loop.md)
+- [After a long halt, each stopped proposer cost up to a minute](dead-proposer-after-long-halt.md)
 - [A partly approved restart halted a small network](saved-approvals-not-joined.md)
 
 ## Upgrades

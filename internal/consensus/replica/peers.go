@@ -136,6 +136,10 @@ func (t *peerTable) recordContact(id chain.ValidatorID) {
 	t.byID.Get(id).lastHeard = t.clock.now
 }
 
+func (t *peerTable) hasBeenSilent(id chain.ValidatorID, duration time.Duration) bool {
+	return t.clock.now.After(t.byID.Get(id).lastHeard.Add(duration))
+}
+
 // isSuspected requests a call when a message stops overriding the suspicion.
 func (t *peerTable) isSuspected(id chain.ValidatorID) bool {
 	return id != t.self && t.suspects != nil && t.suspects.Has(id) && t.clock.hasReached(t.byID.Get(id).lastHeard.Add(recentContact))

@@ -36,8 +36,9 @@ const (
 	// firstSynchronizedRound is the first round that starts only when a quorum has entered it. Without this,
 	// faulty validators could keep honest ones in different rounds forever.
 	firstSynchronizedRound = 2
-	// suspicionRoundLimit ends early nil votes, in case the suspicions are what stops the height.
-	suspicionRoundLimit = 32
+	// suspicionRoundLimit ends early nil votes, in case the suspicions are what stops the height. It does not apply to a
+	// proposer that has sent nothing for maxProposerSilence, since one that runs sends a Status every few seconds.
+	suspicionRoundLimit, maxProposerSilence = 32, time.Minute
 )
 
 // schedule gives the times of one height and of its current round, and records when the stages ended.
@@ -86,7 +87,8 @@ func (s *schedule) countTimedRounds() tendermint.Round {
 // hasProposeTimedOut reports whether to stop waiting for the block of round, of which receivedBytes have arrived.
 // isNilCertain means that no block can get a quorum in it.
 func (s *schedule) hasProposeTimedOut(round *roundInfo, receivedBytes int, isNilCertain bool) bool {
-	if round.proposal == nil && s.round < suspicionRoundLimit && (round.isDeclined || s.peers.isSuspected(round.proposerID)) {
+	maySkip := s.round < suspicionRoundLimit || s.peers.hasBeenSilent(round.proposerID, maxProposerSilence)
+	if round.proposal == nil && maySkip && (round.isDeclined || s.peers.isSuspected(round.proposerID)) {
 		s.skippedRoundCount++
 		return true
 	}
