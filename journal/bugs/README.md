@@ -304,6 +304,7 @@ Each file records one fault: how it showed, its cause, and the fix with its test
 - [A household's money went to another account](household-linked-to-another-account.md)
 - [Rows that a clerk had cancelled were paid](cancelled-rows.md)
 - [A decimal comma changed the amount](decimal-comma.md)
+- ["Leave this row out" dropped later rows, and the list turned green](omitted-row-with-a-stray-quote.md)
 - [A register came back with other values or lines](enrolment-file.md)
 - [The first fixes of the file readers left gaps](file-readers.md)
 - [A list in another currency was paid in the network's](foreign-currency.md)

@@ -53,6 +53,7 @@ type Options struct {
 	// OnFormattedReference, if set, gets the stored number of each reference whose cell shows another text.
 	OnFormattedReference func(rowNumber int, storedNumber string)
 	// EditRow, if not nil, gets each row below the header with the indexes of its two columns. Its result is read instead.
+	// It gets no record in which a stray quote may have joined several rows.
 	EditRow func(row sheet.Row, accountColumn, amountColumn int) sheet.Row
 }
 

@@ -104,6 +104,11 @@ func hasValue(cells []sheet.Cell) bool {
 	return slices.ContainsFunc(cells, func(cell sheet.Cell) bool { return !isBlank(cell) })
 }
 
+// mayHoldOtherRows reports whether a stray quote may have joined later lines of a CSV file to row.
+func mayHoldOtherRows(row sheet.Row, delimiter rune) bool {
+	return row.Err != nil && strings.ContainsAny(strings.TrimSpace(string(row.Source)), "\r\n") || hasQuotedPayment(row, delimiter)
+}
+
 // hasQuotedPayment reports whether a CSV cell of several lines has a line with an account and an amount. Two stray
 // quotes are valid CSV, and turn the rows between them into one cell.
 func hasQuotedPayment(row sheet.Row, delimiter rune) bool {
@@ -138,7 +143,7 @@ func (r *listReader) collectRecords() error {
 		if err != nil {
 			return err
 		}
-		if r.options.EditRow != nil && row.Number > layout.headerRow {
+		if r.options.EditRow != nil && row.Number > layout.headerRow && !mayHoldOtherRows(row, layout.table.Delimiter) {
 			row = r.options.EditRow(row, layout.account, layout.amount)
 		}
 		current := record{number: row.Number, account: row.GetCell(layout.account), amount: row.GetCell(layout.amount), reference: row.GetCell(layout.reference)}

@@ -56,6 +56,18 @@ func TestRejectedRowKeepsItsNameWhenCorrected(t *testing.T) {
 	})
 }
 
+func TestRowWithAStrayQuoteCannotBeLeftOutWithTheRowsAfterIt(t *testing.T) {
+	for _, lastName := range []string{"Cyra", `"`} {
+		page := openPage(t, buildOfflineConfig())
+		page.openPath("list")
+		file := "name,account,amount\nAmal,100105,1\n\",100202,2\nBadr,100396,3\n" + lastName + ",100493,4\n"
+		page.submitForm("list", nil, []byte(file), "quote")
+		if page.submitForm("list", map[string]string{"omit_3": "on"}, nil); page.hasText(`id="confirm"`) || page.hasText("omit_3") {
+			t.Errorf("the file can be paid without row 4:\n%s", page.body)
+		}
+	}
+}
+
 func TestConfirmedListWaitsForTheAccountAndContinues(t *testing.T) {
 	for wait, expected := range map[time.Duration]string{0: "Waiting", authorizationTimeout: "Your PIN"} {
 		inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
