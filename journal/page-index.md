@@ -43,6 +43,11 @@ Only the last two were built. The others' figures are derived.
 - **Decoding waits while the replica is in a step.** A small validator has two Go threads, and the mixer needs one.
 - **A busy account's entries get an accumulator every 64,** when they are loaded. An answer otherwise hashed all of a seller's entries of a block.
 
+Two further bounds keep the same stall from returning with a million phones, of which a guard has 12,500. Both were found by calculation, and have only unit tests.
+
+- **A round ends in time.** Even answers from memory take 15 µs each, and more with a sealed view key. A guard that has no time for all answers random batches, so that some phones finish in every slot.
+- **A slot's pages do not evict each other.** 16 blocks for each of 12,500 pages would be twice the cache, and the entries that were loaded first are the ones that every page needs. Pages stay short once a slot has filled half of it.
+
 ## What it reveals
 
 A guard's answers leave a fixed time after the round starts, as before. That time grew by 9 ms, which a late query's page gets for its reads. Reads no longer shift a departure, which they did whenever they took over 27 ms.

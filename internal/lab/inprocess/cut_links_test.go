@@ -1,11 +1,15 @@
 package inprocess
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/lab/knownissue"
+	"github.com/bilvana/mixledger/internal/lab/longtest"
 	"github.com/bilvana/mixledger/internal/mixnet/mix/message"
 	"github.com/bilvana/mixledger/internal/node"
 	"github.com/bilvana/mixledger/internal/transport/udp"
@@ -42,4 +46,28 @@ func TestMixWithoutALinkToAnAdjacentLayerLeavesTheRoutes(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownIssueFailedPathBetweenTwoExitsDelaysQueries(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	const otherExitIndex, slotCount = 2, 3
+	Run(t, 6, func(t *testing.T, n *Network) {
+		cutPath := func(_ bool, datagram udp.Datagram) (time.Duration, bool) {
+			return 0, datagram.Address == n.getAddress(otherExitIndex)
+		}
+		setActive := n.setLinkFaults(map[int]linkFault{exitIndex: cutPath})
+		phones := n.openPhones(AccountCount)
+		setActive(true)
+		n.sleepUntilSlot(10)
+		for _, phone := range phones {
+			n.RequireNoError(phone.RequestBalance())
+		}
+		n.sleepUntilSlot(slotCount + 1)
+		var violation error
+		if waiting := slices.DeleteFunc(phones, func(phone *client.Client) bool { return !phone.GetBalance().QueryPending }); len(waiting) > 0 {
+			violation = fmt.Errorf("%d of %d phones have no balance after %d slots", len(waiting), AccountCount, slotCount)
+		}
+		knownissue.ExpectFailure(t, violation)
+	})
 }

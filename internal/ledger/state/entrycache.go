@@ -19,6 +19,9 @@ type EntryCache struct {
 	segments map[segmentID]*segment // immutable values
 	order    []segmentID            // oldest first
 	size     int
+	// addedSize counts the bytes that were added while the state had addedHeight.
+	addedSize   int
+	addedHeight uint64
 }
 
 type segmentID struct {
@@ -36,6 +39,17 @@ func (c *EntryCache) getSegment(id segmentID) *segment {
 	return c.segments[id]
 }
 
+// hasRoom reports whether less than half of c was filled while the state had height. Those entries await their answers,
+// and each page fails if its first is evicted.
+func (c *EntryCache) hasRoom(height uint64) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if height != c.addedHeight {
+		c.addedSize, c.addedHeight = 0, height
+	}
+	return c.addedSize < maxEntryCacheBytes/2
+}
+
 // addSegment evicts the oldest segments, but never those of the latest page.
 func (c *EntryCache) addSegment(id segmentID, added *segment) {
 	c.mutex.Lock()
@@ -48,7 +62,7 @@ func (c *EntryCache) addSegment(id segmentID, added *segment) {
 	}
 	c.segments[id] = added
 	c.order = append(c.order, id)
-	c.size += added.estimateSize()
+	c.size, c.addedSize = c.size+added.estimateSize(), c.addedSize+added.estimateSize()
 	for c.size > maxEntryCacheBytes && len(c.order) > minBatchReads {
 		c.size -= c.segments[c.order[0]].estimateSize()
 		delete(c.segments, c.order[0])

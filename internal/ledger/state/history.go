@@ -94,9 +94,12 @@ func (r *historyReader) enqueueWalk(next *walk) {
 
 // completeWalks advances the walks until the reads reach the batch's bounds, divided by divisor. Each chain gets its
 // shortest page before any gets a second one, and each walk gets its shortest page before any gets a longer one.
+// LoadPages ends with the shortest pages once longer ones would evict them.
 func (r *historyReader) completeWalks(divisor int) {
 	slices.SortStableFunc(r.walks, func(a, b *walk) int { return a.rank - b.rank })
 	minReadCount := r.readCount + minBatchReads/divisor
+	hasRoom := func() bool { return !r.fillsCache || r.source.Cache.hasRoom(r.lastHeight) }
+	hasRoom() // The count starts again with a new height.
 	canAdvance := func(current *walk) bool {
 		hasBudget := r.readCount < minReadCount || r.readCount < maxBatchReads/divisor && r.readBytes < maxBatchReadBytes/divisor
 		return hasBudget && current.isWaiting
@@ -107,8 +110,13 @@ func (r *historyReader) completeWalks(divisor int) {
 		}
 	}
 	for _, current := range r.walks {
-		for canAdvance(current) {
+		for canAdvance(current) && hasRoom() {
 			r.advanceWalks(current.position.Height)
+		}
+	}
+	if !hasRoom() {
+		for _, current := range r.walks {
+			current.isWaiting = current.isWaiting && !current.hasPage()
 		}
 	}
 }

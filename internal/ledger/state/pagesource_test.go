@@ -140,3 +140,26 @@ func TestPagesOfABusyChainVisitFewEntries(t *testing.T) {
 		t.Errorf("the walk visits %d of the block's %d entries, expected at most %d", visitedCount, busy.Count/2, 2*checkpointInterval)
 	}
 }
+
+// Longer pages would evict the first entries of others before their answers, in every slot again.
+func TestPagesAreShortOnceASlotHasFilledHalfOfTheCache(t *testing.T) {
+	f := newFixture(t, 2, 100)
+	for range 3 * ledger.AccumulatorInterval {
+		f.commitBlock(f.signPayment(1, ledger.Output{Recipient: 0, Amount: 1}))
+	}
+	f.commitBlock()
+	source := PageSource{Cache: new(EntryCache), Blocks: f}
+	source.Cache.hasRoom(f.state.summary.Height)
+	source.Cache.addSegment(segmentID{}, &segment{received: make([]ledger.ReceivedEntry, maxEntryCacheBytes/2/receivedEntryBytes)})
+	for _, expectedCount := range []int{ledger.AccumulatorInterval, 3 * ledger.AccumulatorInterval} {
+		requests := f.listPageRequests(ledger.QueryReceived, 1)
+		if result := f.state.LoadPages(requests, source, testAnswerSize)[0]; result != LoadComplete {
+			t.Fatalf("the result is %d, expected LoadComplete", result)
+		}
+		answer, err := ledger.OpenAnswerWithViewKey(deriveKey(0), f.state.accounts[0].ViewKey, f.state.AnswerBatch(requests, PageSource{Cache: source.Cache}, testAnswerSize)[0])
+		if requireNoError(t, err); len(answer.Page.Received) != expectedCount {
+			t.Fatalf("the page has %d entries, expected %d", len(answer.Page.Received), expectedCount)
+		}
+		f.commitBlock()
+	}
+}

@@ -21,6 +21,10 @@ const (
 	// A round gives Config.Prepare guardLoadPercent of the hand-off offset for its latest queries, and Config.Answer then
 	// guardWorkPercent. Both pass whether or not it has a query, so the time of its answers does not show that.
 	guardLoadPercent, guardWorkPercent = 1, 3
+	// Late answers are all lost, and their phones repeat them. So a round with more queries than it has time for answers
+	// random batches of queryBatchSize, which end by guardDeadlinePercent after the close of the guard's own relay. A late
+	// round still gets minGuardTimePercent.
+	queryBatchSize, guardDeadlinePercent, minGuardTimePercent = 512, 42, 10
 	// queryShareWeight is the weight of one round in the moving average of the share of items that are queries.
 	queryShareWeight = 1.0 / 16
 	// guardQuotaFactor times its quota allows an exit at its capacity for padding, and for faulty middles' layers.
@@ -111,29 +115,25 @@ func (g *guard) advanceRounds(now time.Time) time.Time {
 	}
 	// The last payments of the slot are still arriving, so the round has a goroutine of its own.
 	self, slotNumber, pending := g.state.Self, uint32(g.currentSlot), state.pending
-	time.AfterFunc(gridtimer.ClampDelay(offset*guardLoadPercent/100), func() { g.answerRound(self, slotNumber, pending, departure) })
+	deadline := gridtimer.Latest(slot.relay.closedAt.Add(offset*guardDeadlinePercent/100), now.Add(offset*minGuardTimePercent/100))
+	time.AfterFunc(gridtimer.ClampDelay(offset*guardLoadPercent/100), func() { g.answerRound(self, slotNumber, pending, departure, deadline) })
 	state.pending, state.roundCount, state.lastRoundAt = make(map[chain.ValidatorID][]*guardItem), state.roundCount+1, now
 	return time.Time{}
 }
 
-func (g *guard) answerRound(self chain.ValidatorID, slot uint32, pending map[chain.ValidatorID][]*guardItem, departure time.Time) {
+func (g *guard) answerRound(self chain.ValidatorID, slot uint32, pending map[chain.ValidatorID][]*guardItem, departure, deadline time.Time) {
 	defer g.isAnswering.Store(false)
 	var queries []*guardItem
-	var requests [][]byte
 	itemCount := 0
 	for _, items := range pending {
 		itemCount += len(items)
 		for _, item := range items {
 			if item.request != nil {
-				queries, requests = append(queries, item), append(requests, item.request)
+				queries = append(queries, item)
 			}
 		}
 	}
-	if len(requests) > 0 {
-		for index, answer := range g.config.Answer(requests) {
-			queries[index].answer = message.MaskGuardAnswer(&queries[index].key, answer)
-		}
-	}
+	g.answerQueries(queries, deadline)
 	dealt := make(map[chain.ValidatorID][]message.GuardAnswers, len(pending))
 	for to, items := range pending {
 		for chunk := range slices.Chunk(items, message.MaxGuardItems) {
@@ -148,6 +148,30 @@ func (g *guard) answerRound(self chain.ValidatorID, slot uint32, pending map[cha
 		}
 	})
 	g.queryShare += queryShareWeight * (float64(len(queries))/float64(itemCount) - g.queryShare)
+}
+
+// answerQueries sets the answer of each query. One for which there is no time before deadline gets an empty one.
+func (g *guard) answerQueries(queries []*guardItem, deadline time.Time) {
+	g.dealer.Shuffle(len(queries), func(a, b int) { queries[a], queries[b] = queries[b], queries[a] })
+	hasTime := true
+	for batch := range slices.Chunk(queries, queryBatchSize) {
+		answers := make([][]byte, len(batch))
+		if startedAt := time.Now(); hasTime {
+			requests := make([][]byte, len(batch))
+			for index, item := range batch {
+				requests[index] = item.request
+			}
+			answers = g.config.Answer(requests)
+			hasTime = time.Since(startedAt) <= time.Until(deadline)
+		} else {
+			for range batch {
+				g.countDrop(dropGuardBusy)
+			}
+		}
+		for index, item := range batch {
+			item.answer = message.MaskGuardAnswer(&item.key, answers[index])
+		}
+	}
 }
 
 // dealAnswers gives each query among items its own answer, adds random ones up to a number that follows from earlier

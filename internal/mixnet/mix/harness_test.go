@@ -81,7 +81,9 @@ type testNetwork struct {
 	sent         []sentMessage
 	phoneBacklog int
 	parityCount  int
-	isFetching   bool
+	// answerTime is what a mixer's committed state takes for each request.
+	answerTime time.Duration
+	isFetching bool
 	// isBlocked, if not nil, selects the messages that are lost.
 	isBlocked func(sentMessage) bool
 	// getExtraDelay, if not nil, delays messages, and rewrite may change their data.
@@ -181,7 +183,13 @@ func (n *testNetwork) startMixer(id chain.ValidatorID) {
 		UsedSlots:   usedSlots,
 		SendsProbes: n.sendsProbes, Links: n.createLinks(id),
 		Genesis: n.Genesis, Clock: clock, Scheme: n.Scheme, Signer: n.GetValidator(n.Genesis.Members[id].Name).VoteKey,
-		UplinkBitsPerSecond: n.uplink, Answer: answerAll,
+		UplinkBitsPerSecond: n.uplink, Answer: func(requests [][]byte) [][]byte {
+			var answerTime time.Duration
+			if n.update(func() { answerTime = n.answerTime }); answerTime > 0 {
+				time.Sleep(answerTime * time.Duration(len(requests)))
+			}
+			return answerAll(requests)
+		},
 		IsFetching: func() (isFetching bool) {
 			n.update(func() { isFetching = n.isFetching && id == exitID })
 			return isFetching

@@ -368,3 +368,19 @@ func TestLateLayersAddNoRoundToAGuard(t *testing.T) {
 		}
 	})
 }
+
+// All queries together would take longer than the exit waits.
+func TestGuardWithoutTimeForAllQueriesAnswersSome(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, packets := startRelayNetwork(t), []relayedPacket{}
+		network.update(func() { network.answerTime = 250 * time.Microsecond })
+		for range 5 * queryBatchSize {
+			packets = append(packets, network.sendToGuard(guardID, testQuery))
+		}
+		network.finishRelaySlot()
+		answered := slices.DeleteFunc(packets, func(packet relayedPacket) bool { return !packet.hasGuardAnswer() })
+		if dropCount := network.getMixer(guardID).GetStatistics().Drops[string(dropGuardBusy)]; len(answered) != 2*queryBatchSize || dropCount != 3*queryBatchSize {
+			t.Errorf("%d queries are answered and %d dropped, expected two batches and three", len(answered), dropCount)
+		}
+	})
+}

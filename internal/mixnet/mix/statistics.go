@@ -29,6 +29,7 @@ const (
 	dropExcessPayload     dropReason = "excess_payload_in_slot"
 	dropLateReply         dropReason = "late_reply"
 	dropLateGuardAnswers  dropReason = "late_guard_answers"
+	dropGuardBusy         dropReason = "guard_busy"
 	dropLatePacket        dropReason = "late_packet"
 	dropUnknownCircuit    dropReason = "unknown_circuit"
 	dropInvalidProof      dropReason = "invalid_proof"
