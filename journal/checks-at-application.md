@@ -39,7 +39,7 @@ A faulty member can claim readiness and vote against. That costs round 0, and on
 
 ## What remains
 
-A member that fails within the few seconds that its peers need to notice is like one that fails just after the change. If it was needed, blocks stop until it returns.
+A member that fails after the start of the block's round is like one that fails just after the change. If it was needed, blocks stop until it returns.
 A candidate that answers, but cannot link or catch up, halts a chain that needs it until its operator repairs that. Its keys exist, so that halt is not permanent.
 
 ## Simulation

@@ -63,3 +63,8 @@ A sender with 15 to 29 waiting payments then needs three packets, and some phone
 
 **Not built:** ending the wait only early in a slot. That drops the empty block, and would have met the target in both runs by this count, but no payment would be confirmed any sooner.
 A real gain of one slot needs phones that resend before the first block.
+
+## A bare quorum still does not resume
+
+A running quorum that has lost power cannot be told from one that has returned to snapshots. Two quorums share only a third of the stake, so resuming on a quorum's word would let a third of undetected rollbacks revert a block, in place of 47% or 67%.
+Four-fifths in a small roster would lower 67% to 47%, which is three of six validators. Neither was built, and the halt is `TestKnownIssueQuorumDoesNotResumeAfterABlackout`.

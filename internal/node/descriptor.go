@@ -32,9 +32,10 @@ func (n *Node) createLookupReader() func(epoch uint32) []byte {
 		return nil
 	})
 	return func(epoch uint32) []byte {
-		if epoch == DescriptorEpoch {
+		switch epoch {
+		case DescriptorEpoch:
 			return getDescriptor()
-		} else if epoch == presenceEpoch {
+		case presenceEpoch:
 			return append(derivePresenceToken(n.genesis.ID(), n.transport.linkKey), byte(n.getPresenceState()))
 		}
 		transition, _ := n.ReadTransition(epoch)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -19,7 +20,7 @@ import (
 )
 
 // A member whose address has changed has no links. It sends its signed move in a plain datagram to the other members,
-// which never answer. It learns of the result by a roster lookup.
+// which never answer. A few pass it on over their links, to the members behind a NAT. It learns of the result by a roster lookup.
 //
 // Invariant: validators vote for a move only until the expiry that its member has signed, and moveAddress returns no
 // result that an unexpired move could overturn.
@@ -28,6 +29,8 @@ const (
 	// moveDatagramType is the first byte. Neither the mesh nor the phone link uses it.
 	moveDatagramType    = 0xf0
 	maxMoveDatagramSize = 1024
+	// About moveRelayCount members pass each datagram on.
+	moveRelayCount = 6
 	// A request is valid for moveLifetimeSlots, and at least for minMoveLifetime, which allows for the member's clock.
 	moveLifetimeSlots, minMoveLifetime = 3, 30 * time.Second
 	// Anybody can send a move. These bound the queue, and the rate of signature checks.
@@ -59,10 +62,22 @@ func readMoveRequest(reader *wire.Reader) moveRequest {
 	return moveRequest{chain.ReadCertifiedChange(reader), int64(reader.Bounded(math.MaxInt64)), chain.ReadSignature(reader)}
 }
 
+// queuedMove is an encoded moveRequest, with its first byte.
+type queuedMove struct {
+	data      []byte
+	isRelayed bool
+}
+
+// verifiedMove has the expiry of its moveRequest too.
+type verifiedMove struct {
+	replica.CheckedChange
+	signedExpiry int64
+}
+
 // moveTable holds the latest verified move of each member.
 type moveTable struct {
 	mutex    sync.Mutex
-	byMember map[chain.ValidatorID]replica.CheckedChange
+	byMember map[chain.ValidatorID]verifiedMove
 
 	// commandMutex serialises moveAddress, and guards lastSentAt.
 	commandMutex sync.Mutex
@@ -70,7 +85,7 @@ type moveTable struct {
 }
 
 // getMove returns the move of member id, if it is for roster and has not expired at now.
-func (t *moveTable) getMove(roster *chain.Roster, id chain.ValidatorID, now time.Time) (move replica.CheckedChange, found bool) {
+func (t *moveTable) getMove(roster *chain.Roster, id chain.ValidatorID, now time.Time) (move verifiedMove, found bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	move = t.byMember[id]
@@ -155,13 +170,13 @@ func (n *Node) sendMove(roster *chain.Roster, self chain.ValidatorID, address st
 }
 
 // queueMove reports whether data is a move's datagram. It never blocks.
-func (t *transport) queueMove(data []byte) bool {
+func (t *transport) queueMove(data []byte, isRelayed bool) bool {
 	if len(data) == 0 || data[0] != moveDatagramType || len(data) > maxMoveDatagramSize {
 		return false
 	}
 	if len(t.moves) < cap(t.moves) {
 		select {
-		case t.moves <- slices.Clone(data[1:]):
+		case t.moves <- queuedMove{slices.Clone(data), isRelayed}:
 		default:
 		}
 	}
@@ -174,8 +189,18 @@ func (n *Node) receiveMoves(ctx context.Context) (err error) {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case data := <-n.transport.moves:
-			if request, decodeErr := wire.Decode(data, readMoveRequest); decodeErr == nil && n.recordMove(request) {
+		case queued := <-n.transport.moves:
+			request, decodeErr := wire.Decode(queued.data[1:], readMoveRequest)
+			if decodeErr != nil {
+				continue
+			}
+			hasVerified, isNew := n.recordMove(request)
+			if members := n.chainState.Load().Directory.Roster.Occupied(); isNew && !queued.isRelayed && rand.IntN(members.Count()) < moveRelayCount {
+				for id := range members.All() {
+					n.transport.mesh.Send(uint16(id), egress.ClassSync, true, queued.data)
+				}
+			}
+			if hasVerified {
 				err = waitForDuration(ctx, moveCheckInterval)
 			}
 		}
@@ -183,22 +208,23 @@ func (n *Node) receiveMoves(ctx context.Context) (err error) {
 	return err
 }
 
-// recordMove keeps request if it is valid, and the latest of its member. It reports whether it has checked a signature.
-func (n *Node) recordMove(request moveRequest) (hasVerified bool) {
+// recordMove keeps request if it is valid, and the latest of its member. hasVerified means that it has checked a signature.
+func (n *Node) recordMove(request moveRequest) (hasVerified, isNew bool) {
 	directory, now := n.chainState.Load().Directory, n.getSteadyTime()
 	id, isMove := directory.Roster.FindMover(request.move)
 	remaining := time.UnixMilli(request.expiry).Sub(n.clock.ToNetwork(time.Now()))
-	expiry := now.Add(min(remaining, n.getMoveLifetime()))
-	if previous, found := n.moves.getMove(directory.Roster, id, now); !isMove || remaining <= 0 || found && expiry.Before(previous.Expiry) {
-		return false
+	if previous, found := n.moves.getMove(directory.Roster, id, now); !isMove || remaining <= 0 || found && request.expiry <= previous.signedExpiry {
+		return false, false
 	}
 	if !directory.Roster.VerifySignature(&n.scheme, id, request.buildSignBytes(n.genesis.ID()), request.signature) {
-		return true
+		return true, false
 	}
-	if next, err := directory.CheckChange(&n.scheme, n.genesis.ID(), request.move); err == nil {
+	next, err := directory.CheckChange(&n.scheme, n.genesis.ID(), request.move)
+	if err == nil {
+		checked := replica.CheckedChange{Change: request.move, Next: next, Expiry: now.Add(min(remaining, n.getMoveLifetime()))}
 		n.moves.mutex.Lock()
 		defer n.moves.mutex.Unlock()
-		n.moves.byMember[id] = replica.CheckedChange{Change: request.move, Next: next, Expiry: expiry}
+		n.moves.byMember[id] = verifiedMove{checked, request.expiry}
 	}
-	return true
+	return true, err == nil
 }

@@ -135,8 +135,8 @@ func isClosed(done <-chan struct{}) bool {
 // findChange returns the change of key, without its Presence, unless the next block may not hold it.
 func (n *Node) findChange(directory *chain.Directory, key changeKey) (checked replica.CheckedChange, proposal *chain.Proposal, found bool) {
 	if key.proposal == 0 {
-		checked, found = n.moves.getMove(directory.Roster, key.mover, n.getSteadyTime())
-		return checked, new(chain.Proposal), found
+		move, found := n.moves.getMove(directory.Roster, key.mover, n.getSteadyTime())
+		return move.CheckedChange, new(chain.Proposal), found
 	}
 	open, err := directory.Governance.GetProposal(key.proposal)
 	if err == nil {
@@ -153,7 +153,8 @@ func (n *Node) repeatCheck(ctx context.Context, key changeKey) {
 	for ctx.Err() == nil {
 		startedAt, state, pause := time.Now(), n.chainState.Load(), interval
 		checked, proposal, found := n.findChange(state.Directory, key)
-		if !found || !n.replicaStatus.Load().Member {
+		// A validator that catches up passes through old proposals, and must not make the others read their blocks for those.
+		if status := n.replicaStatus.Load(); !found || !status.Member || key.proposal > 0 && !status.CaughtUp {
 			return
 		}
 		result := changeResult{checked: checked}

@@ -62,7 +62,7 @@ func TestApproverWithoutItsBinaryDoesNotCountForAnUpgrade(t *testing.T) {
 		"deleted": os.Remove, "damaged": func(path string) error { return os.WriteFile(path, []byte{1}, 0o600) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			inprocess.Run(t, 6, func(t *testing.T, n *inprocess.Network) {
+			inprocess.Run(t, 6, func(_ *testing.T, n *inprocess.Network) {
 				number := n.OpenProposal(0, chain.Proposal{Upgrade: emptyUpgrade})
 				n.RequireNoError(loseBinary(stageEmptyUpgrade(n, number, 4)))
 				for index := range 4 {

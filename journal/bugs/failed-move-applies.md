@@ -11,7 +11,7 @@ Peers link to the new address while the move is valid, if they need the member a
 
 **Tried and dropped,** on paper: a counter in place of the expiry needs no clock, but anybody could replay the move to validators that had not seen it.
 
-**Cost.** The member's clock must be right within about 20 s, and its datagram must reach a quorum. A move to the present address takes up to 50 s after a start.
+**Cost.** The member's clock must be right within about 20 s. Its datagram goes to every member, and some pass it on. A move to the present address takes up to 50 s after a start.
 
 **What remains.** A block with a prevote quorum is final even if a halt delays its commit beyond the command's end.
 

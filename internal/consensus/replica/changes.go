@@ -72,11 +72,15 @@ func (s *handoffSender) sendReadiness() {
 }
 
 // listSupportedChanges returns the changes that the block may hold if they are valid, the preferred one first.
-func (b *actionCollector) listSupportedChanges() (supported []*chain.CertifiedChange) {
+// A member that is not in started may have failed too recently to be suspected.
+func (b *actionCollector) listSupportedChanges(started chain.Bitmap) (supported []*chain.CertifiedChange) {
 	if b.actions.Change != nil {
 		supported = append(supported, b.actions.Change)
 	}
 	for _, ready := range b.guard.listReadyChanges(0) {
+		if b.directory.CheckContinuity(ready.Next, b.guard.listVoters().Intersect(started), ready.Presence) != nil {
+			continue
+		}
 		var supporters chain.Bitmap
 		hash := protocol.HashChange(ready.Change.Change)
 		for id, hashes := range b.readiness {

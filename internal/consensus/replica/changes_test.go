@@ -56,3 +56,24 @@ func TestProposerCannotSkipTheChecksOfAChange(t *testing.T) {
 		t.Fatal("the proposer has not proposed the change, or a voter has not refused it")
 	}
 }
+
+func TestMemberThatHasJustFailedDoesNotCountForAChange(t *testing.T) {
+	n := startNetwork(t, 4)
+	n.runBlocks(2)
+	n.checkMove(time.Hour, n.nodes...)
+	for _, node := range n.nodes {
+		node.guard.checkedChanges[0].Presence = chain.Presence{} // Validator 0 does not run at its new address.
+	}
+	failed := n.nodes[3]
+	if failed == n.getProposer() {
+		failed = n.nodes[2]
+	}
+	failed.stop()
+	for _, node := range n.listRunning() {
+		if voters := node.GetStatus().Voters; !voters.Has(failed.id) {
+			t.Fatalf("validator %d has already noticed the failure", node.id)
+		}
+	}
+	n.runBlocks(1)
+	n.requireRosterEpoch(0)
+}

@@ -210,7 +210,7 @@ func (p *planner) advance() (proposal *protocol.Proposal, takenOver protocol.Ran
 	for _, part := range stream.admitted[:len(p.plan.Ranges)] {
 		proposal.Parts = append(proposal.Parts, *part)
 	}
-	proposal.Parts = append(proposal.Parts, p.builder.dealLane(p.getActionsLane(), p.actions.selectActions().Append(nil)))
+	proposal.Parts = append(proposal.Parts, p.builder.dealLane(p.getActionsLane(), p.actions.selectActions(p.started).Append(nil)))
 	return proposal, takenOver
 }
 

@@ -42,11 +42,11 @@ func (b *actionCollector) handleMessage(from chain.ValidatorID, message protocol
 	}
 }
 
-// selectActions returns what the block will hold.
-func (b *actionCollector) selectActions() chain.Actions {
+// selectActions returns what the block will hold. started holds the members that have begun the round.
+func (b *actionCollector) selectActions(started chain.Bitmap) chain.Actions {
 	actions := b.actions
 	actions.Reports, actions.HopReports = b.aggregateReports(), b.aggregateHopReports()
-	for _, actions.Change = range b.listSupportedChanges() {
+	for _, actions.Change = range b.listSupportedChanges(started) {
 		// The change was checked alone, and a withdrawal or an epoch boundary in this block can still invalidate it.
 		if _, err := b.directory.Apply(b.config.Scheme, b.config.Genesis, b.height, uint32(b.number), actions); err == nil {
 			return actions

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/consensus/protocol"
 	"github.com/bilvana/mixledger/internal/consensus/signer"
+	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
 
@@ -92,6 +94,17 @@ func TestSmallRosterWaitsForEveryMember(t *testing.T) {
 }
 
 // 17 of 20 return, and validator 0 is needed for the supermajority.
+func TestKnownIssueQuorumDoesNotResumeAfterABlackout(t *testing.T) {
+	t.Parallel()
+	n := startOriginals(t, 7)
+	n.runBlackout(n.nodes[1:]...)
+	var violation error
+	if n.runFor(2 * signer.SupermajorityWait); n.getHeight() == 2 {
+		violation = errors.New("six of seven validators run, and the height is still 2")
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
 func TestOnlyOriginalsCountTowardsASupermajority(t *testing.T) {
 	t.Parallel()
 	for name, change := range map[string]func(*testNode){

@@ -8,6 +8,7 @@ import (
 
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/node"
+	"github.com/bilvana/mixledger/internal/transport/udp"
 )
 
 // requireWaitingProposal requires that blocks continue, and that proposal number stays open with reason on validator 1.
@@ -164,6 +165,19 @@ func TestMemberThatTheQuorumNeedsChangesItsAddress(t *testing.T) {
 		n.RequireNoError(n.GetAdmin(movedIndex).MoveAddress(t.Context(), address))
 		n.ConfirmPayment(n.OpenPhone(0), "after", 1, 10)
 		n.requireAddress(movedIndex, address)
+	})
+}
+
+func TestMoveReachesMembersBehindANATOverTheLinks(t *testing.T) {
+	t.Parallel()
+	Run(t, 4, func(t *testing.T, n *Network) {
+		const movedIndex, address, moveDatagramType = 3, "127.0.0.9:20999", 0xf0
+		dropMoves := func(isInbound bool, datagram udp.Datagram) (time.Duration, bool) {
+			return 0, isInbound && datagram.Data[0] == moveDatagramType
+		}
+		n.setLinkFaults(map[int]linkFault{1: dropMoves, 2: dropMoves})(true)
+		n.relaunchAtAddress(movedIndex, address)
+		n.RequireNoError(n.GetAdmin(movedIndex).MoveAddress(t.Context(), address))
 	})
 }
 
