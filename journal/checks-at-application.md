@@ -33,7 +33,8 @@ A faulty member can claim readiness and vote against. That costs round 0, and on
 
 ## Cost
 
-- While an approved removal waits, each member surveys all others in every slot, or in every third after a refusal. That is 57,360 small requests for each group of segments with 240 members. It was not measured at that size.
+- Every member surveys all others for a removal, which is 57,360 requests for each group of segments with 240 members. It repeats that while it waits for a quorum, and for a third of the time after a refusal. It was not measured at that size.
+  A language-model tester saw by reading that results, then valid for 14 slots at most, might never overlap in a long history. They now last until the next check ends.
 - A change applies only in round 0, and only if a quorum is ready at once.
 - A member behind a provider's NAT answers no lookup, so it does not count until it has joined.
 

@@ -19,14 +19,15 @@ import (
 // Every member checks each approved proposal and each move in every slot, until a block holds it. This file makes the
 // checks that need a disk or the network, and gives the replica the changes that pass.
 //
-// Invariant: a check counts only for a few slots. The change would otherwise take effect after any number of later losses.
+// Invariant: a result counts only until the next check should have ended. The change would
+// otherwise take effect after any number of later losses.
 
 const (
-	// checkLifetimeSlots is extended by the duration of the check, up to maxCheckExtensionSlots, so that it lasts until
-	// the next one ends.
-	checkLifetimeSlots, maxCheckExtensionSlots = 4, 10
-	// historyRecheckSlots follows a failed check of the history, which involves every member.
-	historyRecheckSlots = 3
+	// checkLifetimeSlots is extended by twice the duration of the check, so that a result lasts until the next replaces it.
+	checkLifetimeSlots = 4
+	// A failed check of the history involves every member. It is repeated after historyRecheckFactor times its duration,
+	// which counts as one slot at least and maxHistoryCheckSlots at most.
+	historyRecheckFactor, maxHistoryCheckSlots = 3, 20
 	// haltSlots without a block end a check of the history.
 	haltSlots = 2
 )
@@ -158,20 +159,28 @@ func (n *Node) repeatCheck(ctx context.Context, key changeKey) {
 			return
 		}
 		result := changeResult{checked: checked}
+		checkContinuity := func() error {
+			return state.Directory.CheckContinuity(checked.Next, n.replicaStatus.Load().Voters, result.checked.Presence)
+		}
+		if checkContinuity() != nil {
+			result.checked.Presence, result.addresses = n.probeNewcomers(ctx, state.Directory.Roster, checked.Next)
+		}
 		if proposal.Upgrade != nil {
 			result.err = n.verifyUpgradeApproval(proposal.Upgrade, checked.Approvers.Has(state.Self))
 		} else if !proposal.SkipsHistoryCheck && history.RemovesMembers(state.Directory.Roster, checked.Next) {
 			if n.isHalted() {
 				result.err, scrubbedSince = errRemovalInHalt, time.Now()
-			} else if result.err = n.history.CheckRoster(ctx, checked.Next, state.Directory.ListAbsentMembers(), scrubbedSince); result.err != nil {
-				pause *= historyRecheckSlots
+			} else if result.err = checkContinuity(); result.err == nil {
+				if result.err = n.history.CheckRoster(ctx, checked.Next, state.Directory.ListAbsentMembers(), scrubbedSince); result.err != nil {
+					pause = historyRecheckFactor * min(max(time.Since(startedAt), interval), maxHistoryCheckSlots*interval)
+				}
 			}
 		}
-		if state.Directory.CheckContinuity(checked.Next, n.replicaStatus.Load().Voters, chain.Presence{}) != nil {
+		if result.checked.Presence != (chain.Presence{}) && time.Since(startedAt) > checkLifetimeSlots*interval {
 			result.checked.Presence, result.addresses = n.probeNewcomers(ctx, state.Directory.Roster, checked.Next)
 		}
 		if checked.Expiry.IsZero() {
-			result.checked.Expiry = n.getSteadyTime().Add(checkLifetimeSlots*interval + min(time.Since(startedAt), maxCheckExtensionSlots*interval))
+			result.checked.Expiry = n.getSteadyTime().Add(checkLifetimeSlots*interval + 2*time.Since(startedAt))
 		}
 		n.publishResult(ctx, key, &result)
 		_ = waitForDuration(ctx, time.Until(startedAt.Add(pause))) // The loop's condition handles the error.
