@@ -45,7 +45,7 @@ type OrderPart struct {
 	// IsCancelled refuses the rows that are not paid yet.
 	IsCancelled bool
 	// IsContinuation says that the signer knows an outcome under ID, so the part is not the beginning of its list. An
-	// After above 0 implies that.
+	// After above 0 implies that, and the two together mean OverridesPayout.
 	IsContinuation bool
 	// After is the number of sent entries whose refusals of these rows the signer overrides. It is 0 in a first attempt.
 	After uint64
@@ -71,6 +71,9 @@ func ComputeOffsets(rows []Output) []uint64 {
 	}
 	return offsets
 }
+
+// OverridesPayout reports whether the signer has seen OutcomeNeedsPayout, and pays the rows with its own money all the same.
+func (p *OrderPart) OverridesPayout() bool { return p.IsContinuation && p.After > 0 }
 
 // GetOffset returns the offset of the part's row at index.
 func (p *OrderPart) GetOffset(index int) uint64 {

@@ -32,6 +32,8 @@ const (
 	rowPaid rowState = iota
 	rowRejected
 	rowCancelled
+	// rowPaidByPayout replaces rowPaid for the row of a payout, from format 6 on.
+	rowPaidByPayout
 
 	rowStateCount = 4
 )

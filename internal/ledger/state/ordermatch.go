@@ -18,6 +18,8 @@ type rowMatch struct {
 	after uint64
 	// isPaid reports an equal paid row. isConflicting reports any overlapping row that is paid, or is in this transaction.
 	isPaid, isConflicting bool
+	// isPayout marks the row of a payout. For that, a record with rowPaidByPayout sets the next two fields in place of the two above.
+	isPayout, hasEqualPayoutRecord, hasPayoutRecord bool
 	// refusal is the state of the latest overlapping row from the sent index after on, or rowPaid if none was refused.
 	refusal      rowState
 	refusalIndex uint64
@@ -55,7 +57,7 @@ func (m *orderMatches) setRows(contents *ledger.UnsignedTransaction, sentIndex u
 		m.firstBytes |= 1 << (part.ID[0] % 64)
 		for index := range part.RowCount {
 			row := orderRow{Output: contents.Outputs[len(m.rows)], offset: part.GetOffset(index), sentIndex: sentIndex, id: part.ID, isList: part.IsList}
-			m.rows = append(m.rows, rowMatch{orderRow: row, after: part.After})
+			m.rows = append(m.rows, rowMatch{orderRow: row, after: part.After, isPayout: contents.Kind == ledger.KindPayout})
 		}
 	}
 	for index := range m.rows {
@@ -118,11 +120,13 @@ func compareRecorded(rows []*rowMatch, recorded *orderRow) {
 		}):]
 	}
 	for _, row := range rows {
-		switch {
+		switch isEqual := row.Output == recorded.Output && row.offset == recorded.offset; {
 		case !row.overlapsWithinID(recorded):
 			return
-		case recorded.state == rowPaid:
-			row.isPaid, row.isConflicting = row.isPaid || row.Output == recorded.Output && row.offset == recorded.offset, true
+		case recorded.state == rowPaidByPayout && row.isPayout:
+			row.hasEqualPayoutRecord, row.hasPayoutRecord = row.hasEqualPayoutRecord || isEqual, true
+		case recorded.state == rowPaid || recorded.state == rowPaidByPayout:
+			row.isPaid, row.isConflicting = row.isPaid || isEqual, true
 		case recorded.sentIndex >= max(row.after, row.refusalIndex):
 			row.refusal, row.refusalIndex = recorded.state, recorded.sentIndex
 		}

@@ -3,13 +3,15 @@ package state
 import (
 	"slices"
 
+	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
 // This file executes the parts of format 5, by the rules L1 to L5 of journal/one-active-wallet.md.
 //
 // Invariant: of two overlapping rows that an account's log has, at most one is paid, and none is paid after the other's
-// refusal unless its signer had seen that.
+// refusal unless its signer had seen that. From format 6 on, two rows of payouts may both be paid, since each payout
+// decides its own rows: the first may have been reversed, or be another payout's.
 
 // executeOrders gives each row of the current transaction its outcome, and records it.
 func (e *executor) executeOrders() {
@@ -19,14 +21,24 @@ func (e *executor) executeOrders() {
 		part, first := &e.contents.Orders[index], len(e.outcomes)
 		isForgotten := e.contents.HasSince && e.contents.Since < edit.horizon.start && !slices.Contains(matches.wholeLists, part.ID)
 		listedPayouts := e.editor.FindListedPayouts(edit.account, e.contents.Outputs[first:][:part.RowCount])
+		if e.contents.Kind == ledger.KindPayment && !part.OverridesPayout() {
+			listedPayouts = append(listedPayouts, e.editor.FindFundedPayouts(edit.account, e.contents.Outputs[first:][:part.RowCount])...)
+		}
 		e.recordedRows = e.recordedRows[:0]
 		for _, row := range matches.rows[first:][:part.RowCount] {
-			var outcome ledger.Outcome
+			outcome := ledger.OutcomeConfirmed
+			if row.hasPayoutRecord && !row.isConflicting {
+				outcome = e.editor.CheckPayoutRow(e.contents.Payout, edit.account, row.Output)
+			}
+			if outcome == ledger.OutcomeAlreadyPaid && row.hasEqualPayoutRecord {
+				row.isPaid, row.isConflicting = true, true
+			}
 			switch {
 			case row.isPaid:
 				outcome = ledger.OutcomePaidBefore
 			case row.isConflicting:
 				outcome = ledger.OutcomeOrderConflict
+			case outcome != ledger.OutcomeConfirmed: // The payout has refused a row that the log shows as paid.
 			case isForgotten:
 				outcome = ledger.OutcomeForgotten
 			case part.IsCancelled || row.refusal == rowCancelled:
@@ -51,14 +63,18 @@ func (e *executor) executeOrders() {
 
 // recordOutcome adds row to recordedRows. What a payout has already paid the recipient counts as paid under the row's ID.
 func (e *executor) recordOutcome(row orderRow, outcome ledger.Outcome) {
+	paidState := rowPaid
+	if e.contents.Kind == ledger.KindPayout && e.summary.Format >= chain.Format6 {
+		paidState = rowPaidByPayout
+	}
 	switch row.state = rowRejected; outcome {
 	case ledger.OutcomeConfirmed:
-		row.state = rowPaid
+		row.state = paidState
 	case ledger.OutcomeCancelled:
 		row.state = rowCancelled
 	case ledger.OutcomeAlreadyPaid, ledger.OutcomePaidOtherAmount:
 		paid := row
-		paid.state, paid.offset, paid.Amount = rowPaid, 0, e.editor.GetPayout(e.contents.Payout).GetRow(row.Recipient).Amount
+		paid.state, paid.offset, paid.Amount = paidState, 0, e.editor.GetPayout(e.contents.Payout).GetRow(row.Recipient).Amount
 		if e.recordedRows = append(e.recordedRows, paid); paid.overlaps(&row) {
 			return
 		}

@@ -159,9 +159,14 @@ func TestCancellationPrecedesItsOrderInOneBlock(t *testing.T) {
 }
 
 func TestListIDCoversPayoutAndOwnMoney(t *testing.T) {
-	f := newFixture(t, 5, 100)
-	f.commitBlock(f.signApproval(approval{name: "week", payers: []uint32{0}, rows: buildRows(1, 10, 2, 20, 3, 30, 4, 4)})...)
+	for _, format := range []chain.Format{chain.Format5, chain.Format6} {
+		checkListIDCoversPayoutAndOwnMoney(newFormatFixture(t, format, 5, 100))
+	}
+}
+
+func checkListIDCoversPayoutAndOwnMoney(f *fixture) {
 	f.requireOrder(newList(1, 1, 10), paidNow)
+	f.commitBlock(f.signApproval(approval{name: "week", payers: []uint32{0}, rows: buildRows(1, 10, 2, 20, 3, 30, 4, 4)})...)
 	f.requireOrder(newList(2, 3, 30, 4, 4).withPayout("week"), paidNow, paidNow)
 	f.requireOrder(newList(1, 1, 10, 2, 20, 3, 30, 4, 5).withPayout("week"), paidBefore, paidNow, ledger.OutcomeAlreadyPaid, ledger.OutcomePaidOtherAmount)
 	f.requireOrder(newList(1, 1, 10, 2, 20, 3, 30, 4, 5).withAfter(3), paidBefore, paidBefore, paidBefore, conflicting)
@@ -169,6 +174,47 @@ func TestListIDCoversPayoutAndOwnMoney(t *testing.T) {
 	// The payout's refusal of a recipient's second row is final too.
 	f.requireOrder(newList(3, 4, 4, 4, 4).withPayout("week"), ledger.OutcomeAlreadyPaid, ledger.OutcomeAlreadyPaid)
 	f.requireOrder(newList(3, 4, 4, 4, 4), paidBefore, rejectedBefore)
+}
+
+func TestPayoutDecidesARowThatAnotherPayoutHasPaid(t *testing.T) {
+	for format, expected := range map[chain.Format]ledger.Outcome{chain.Format5: conflicting, chain.Format6: paidNow} {
+		f := newFormatFixture(t, format, 3, 100)
+		f.commitBlock(f.signApproval(approval{name: "last", payers: []uint32{0}, rows: buildRows(1, 10)})...)
+		f.commitBlock(f.signApproval(approval{name: "this", payers: []uint32{0}, rows: buildRows(1, 11)})...)
+		f.requireOrder(newList(1, 1, 10).withPayout("last"), paidNow)
+		f.requireOrder(newList(1, 1, 10).withPayout("last"), paidBefore)
+		f.requireOrder(newList(2, 1, 11).withPayout("last"), ledger.OutcomePaidOtherAmount)
+		f.requireOrder(newList(2, 1, 11).withPayout("this").withAfter(3), expected)
+	}
+}
+
+func TestCancellationOutlastsThePayoutsDecision(t *testing.T) {
+	f := newFixture(t, 3, 100)
+	f.commitBlock(f.signApproval(approval{name: "last", payers: []uint32{0}, rows: buildRows(1, 10)})...)
+	f.commitBlock(f.signApproval(approval{name: "this", payers: []uint32{0}, rows: buildRows(1, 11)})...)
+	f.requireOrder(newList(1, 1, 10).withPayout("last"), paidNow)
+	f.requireOrder(newList(1, 1, 11).withPayout("this").withCancel(), cancelled)
+	f.requireOrder(newList(1, 1, 11).withPayout("this"), cancelled)
+}
+
+func TestOwnMoneyPaysARowOfAnOpenPayoutOnlyWithAnOverride(t *testing.T) {
+	const needsPayout = ledger.OutcomeNeedsPayout
+	rows := buildRows(1, 10, 2, 20)
+	f := newFormatFixture(t, chain.Format5, 4, 100)
+	f.commitBlock(f.signApproval(approval{name: "week", payers: []uint32{0}, rows: rows})...)
+	f.requireOrder(newSingle(1, 1, 10), paidNow)
+
+	f = newFixture(t, 4, 100)
+	f.commitBlock(f.signApproval(approval{name: "week", payers: []uint32{0}, rows: rows})...)
+	f.requireOrder(newList(1, 1, 10, 2, 21, 3, 5), needsPayout, needsPayout, paidNow)
+	f.requireOrder(newSingle(2, 1, 10), needsPayout)
+	f.requireOrder(newSingle(2, 1, 10).withAfter(2), needsPayout)
+	override := newSingle(2, 1, 10).withAfter(3)
+	override.Orders[0].IsContinuation = true
+	f.requireOrder(override, paidNow)
+	f.requireOrder(newSingle(3, 1, 11), paidNow)
+	f.commitBlock(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindClosePayout, Payout: ledger.DerivePayoutID("week")}))
+	f.requireOrder(newSingle(4, 1, 10), paidNow)
 }
 
 func TestLedgerRemembersItsLatestEntriesAndSaysWhatItForgot(t *testing.T) {

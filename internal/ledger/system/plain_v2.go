@@ -8,23 +8,27 @@ import (
 )
 
 // The payers of a payout that is not funded hold its money. This file keeps them from paying its rows with a plain
-// payment, which the payout would not record. See journal/payout-corrections.md.
+// payment, which the payout would not record. See journal/payout-corrections.md. From format 6 on, it also finds the
+// funded payouts whose rows a plain payment would pay.
 
 // payerEntry describes the payouts that an account pays, or did pay.
 type payerEntry struct {
 	ids            []ledger.PayoutID // of those that have their rows
 	hasDeletedRows bool              // another one has paid rows that are deleted
+	fundedIDs      []ledger.PayoutID // of the open funded payouts, which the two fields above omit
 }
 
 func (s *State) indexPayers() {
 	s.payoutsByPayer = map[uint32]payerEntry{}
 	for id, payout := range s.Payouts {
-		if payout.IsFunded() {
+		if payout.IsFunded() && payout.Closed {
 			continue
 		}
 		for _, payer := range slices.Concat(payout.Payers, payout.removedPayers) {
 			entry := s.payoutsByPayer[payer]
-			if len(payout.pages) > 0 {
+			if payout.IsFunded() {
+				entry.fundedIDs = append(entry.fundedIDs, id)
+			} else if len(payout.pages) > 0 {
 				entry.ids = append(entry.ids, id)
 			} else if payout.PaidCount > 0 {
 				entry.hasDeletedRows = true
@@ -43,14 +47,27 @@ func (s *State) getPayerEntry(payer uint32) payerEntry {
 
 // FindListedPayouts returns, from format 3 on, the open payouts of payer that are not funded and have one of rows.
 // rows may then be a superseded file of theirs, whose other amounts must not reach their recipients either.
-func (e *Editor) FindListedPayouts(payer uint32, rows []ledger.Output) (payouts []*Payout) {
+func (e *Editor) FindListedPayouts(payer uint32, rows []ledger.Output) []*Payout {
 	if e.protocol.Format < chain.Format3 || len(rows) < 2 {
 		return nil
 	}
-	for _, id := range e.next.getPayerEntry(payer).ids {
+	return e.selectOpenPayouts(e.next.getPayerEntry(payer).ids, rows)
+}
+
+// FindFundedPayouts is FindListedPayouts for the funded payouts, from format 6 on, and also for a single row.
+func (e *Editor) FindFundedPayouts(payer uint32, rows []ledger.Output) []*Payout {
+	if e.protocol.Format < chain.Format6 {
+		return nil
+	}
+	return e.selectOpenPayouts(e.next.getPayerEntry(payer).fundedIDs, rows)
+}
+
+// selectOpenPayouts returns the open payouts with ids that have one of rows.
+func (e *Editor) selectOpenPayouts(ids []ledger.PayoutID, rows []ledger.Output) (payouts []*Payout) {
+	for _, id := range ids {
 		payout := e.next.Payouts[id]
 		isApproved := func(row ledger.Output) bool { return payout.GetRow(row.Recipient).Amount == row.Amount }
-		if !payout.Closed && slices.ContainsFunc(rows, isApproved) {
+		if payout != nil && !payout.Closed && slices.ContainsFunc(rows, isApproved) {
 			payouts = append(payouts, payout)
 		}
 	}
