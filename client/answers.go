@@ -33,7 +33,7 @@ type answerProcessor struct {
 	fork           *forkDetector
 	headers        *headerWaitList
 	history        *paymentHistory
-	latestList     *latestListTracker
+	paidLog        *paidLog
 	scanner        *sentScanner
 	carriedScanner *carriedScanner
 	reader         *accountReader
@@ -229,7 +229,7 @@ func (a *answerProcessor) handleQueryAnswer(sent *sentRequest, data []byte) erro
 func (a *answerProcessor) applyPage(packet uint64, page *ledger.Page) {
 	a.reader.applyReceivedPage(packet, page)
 	a.scanner.advanceScan(packet, page)
-	a.latestList.advanceListReading(page, nil)
+	a.paidLog.advanceReading(page, nil)
 }
 
 // applyQueryAnswer verifies an answer that has a statement and applies it. packet is 0 for a code.
@@ -261,7 +261,7 @@ func (a *answerProcessor) applyQueryAnswer(packet uint64, header certifiedHeader
 		a.scanner.startScan(proven)
 	}
 	if (isNew || packet != 0) && !a.committer.hasFailed() {
-		a.latestList.advanceListReading(&proven.page, &statement.Sent)
+		a.paidLog.advanceReading(&proven.page, &statement.Sent)
 	}
 	return a.committer.getFailure()
 }
@@ -277,7 +277,7 @@ func (a *answerProcessor) applyStatement(packet uint64, header certifiedHeader, 
 		return
 	}
 	a.balance.Proven.AccountCount = max(a.balance.Proven.AccountCount, statement.AccountCount)
-	a.latestList.Reading.IsActive = a.latestList.Reading.IsActive || !isOutdated
+	a.paidLog.Reading.IsActive = a.paidLog.Reading.IsActive || !isOutdated
 	// An own payment can execute between the two parts of every statement, so the requests must not wait for a newer one.
 	if packet != 0 || !isOutdated {
 		a.reader.advanceQueries(packet, statement, a.genesis.GetSlotStart(slot))
@@ -286,7 +286,6 @@ func (a *answerProcessor) applyStatement(packet uint64, header certifiedHeader, 
 		// A key replacement after the last entry has left its mark if that entry is of format 6.
 		isKeyUsed := !statement.Sequences.IsKeyUnused() && header.hasFormat(a.genesis, statement.Sent.Height, chain.Format6)
 		a.book.Synchronize(packet, statement, isKeyUsed)
-		a.latestList.NeedsLatestList = statement.Sent.Count > 0 || a.book.IsTakingOver()
 	}
 }
 

@@ -36,6 +36,7 @@ func (c *Client) SignCode(order Order, saleID string) (Payment, error) {
 	}
 	w.mutex.Lock()
 	defer w.unlock()
+	order.isSale = saleID != ""
 	existing, added, err := w.orders.prepareAttempt(order, false)
 	switch {
 	case err != nil:
@@ -95,7 +96,7 @@ func (c *Client) SignBalanceCode() (string, error) {
 }
 
 // SignHistoryCode is SignBalanceCode for the next page that the wallet lacks: of old outcomes, of the incoming
-// payments after RequestIncomingByCode, or of the latest list after ErrReadingHistory. It returns nothing if there is none.
+// payments after RequestIncomingByCode, or of the sent history after ErrReadingHistory. It returns nothing if there is none.
 func (c *Client) SignHistoryCode() (string, error) {
 	return c.wallet.signQueryCode(c.wallet.planner.planCodeQuery)
 }

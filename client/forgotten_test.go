@@ -57,9 +57,14 @@ func TestKeyThatMayBeForgottenIsRefusedUntilTheUserConfirms(t *testing.T) {
 				n.expectSpentFinally(103)
 
 				n.Require(phone.ConfirmNewKeys())
+				next.PaysAgain = true // The account was paid in between.
 				n.expectRows(phone.start().settle((*Client).Pay, next), "confirmed")
 				phone.payAndConfirm("third invoice", newOutput(2, 4))
-				n.ExpectSpent(0, 127)
+				// The confirmation does not make an old key pay again.
+				if _, err = phone.Pay(Order{Key: "invoice", Outputs: []Output{newOutput(2, 100)}}); err != nil {
+					n.expectError(err, ErrMayBePaid)
+				}
+				n.expectSpentFinally(127)
 			})
 		})
 	}
@@ -99,7 +104,7 @@ func TestRestoredWalletNeedsNoConfirmationWhileTheLedgerRemembersEverything(t *t
 		phone := n.restoreFromPhrase(0)
 		n.expectRows(phone.settle((*Client).Pay, Order{Key: "next rent", Outputs: []Output{newOutput(2, 100)}}), "confirmed")
 		n.expectRows(phone.settle((*Client).Pay, Order{Key: "rent", Outputs: []Output{newOutput(3, 110)}}), "rejected/order_conflict")
-		n.expectRows(phone.settle((*Client).Retry, Order{Key: "rent", Outputs: []Output{newOutput(2, 100)}}),
+		n.expectRows(phone.settle((*Client).Retry, Order{Key: "rent", Outputs: []Output{newOutput(2, 100)}, PaysAgain: true}),
 			"confirmed/already_paid", "dropped rejected/order_conflict")
 		n.ExpectSpent(0, 200)
 	})

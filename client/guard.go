@@ -41,7 +41,7 @@ func (p *queryPlanner) routeQuery(planned *ledger.Query, isSent bool) bool {
 // isQueryForOrders reports whether a payment that the phone is sending may have caused query. Such a query takes the
 // payment's route, so that a payment neither waits for the guard nor shows it that the phone sends its own.
 func (p *queryPlanner) isQueryForOrders(query *ledger.Query) bool {
-	isListPage := p.scanner.scan == nil && p.latestList.canReadList() && query.End == p.latestList.listReader.Cursor
+	isListPage := p.scanner.scan == nil && p.paidLog.canRequestPage() && query.End == p.paidLog.getCursor()
 	return query.Kind == ledger.QuerySent && !isListPage && slices.ContainsFunc(p.book.Orders, func(order *orderbook.Order) bool {
 		return order.IsSentByPhone() && !order.IsTakeover() && order.Status != orderbook.StatusHeld && !p.outage.isDelayed(order)
 	})

@@ -28,7 +28,7 @@ func (c *Client) GetHealth() Health {
 	// The wallet's own rows can follow this many packets of other accounts.
 	carriedCount := min(c.wallet.carrier.countOpen(), outbox.MaxOwnWait)
 	needsHistory, isReplaced, isTakingOver := c.wallet.book.NeedsHistory(), c.wallet.book.IsReplaced, c.wallet.book.IsTakingOver()
-	isReading := c.wallet.latestList.isReadingList() && c.wallet.latestList.Reading.IsActive
+	isReading := c.wallet.paidLog.isReading() && c.wallet.paidLog.Reading.IsActive
 	accountCount := c.wallet.balance.Proven.AccountCount
 	isUnanswered := c.wallet.packets.unansweredCount >= maxUnansweredRequests
 	c.wallet.unlock()

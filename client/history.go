@@ -31,6 +31,7 @@ type paymentHistory struct {
 	book      *orderbook.Book
 	balance   *balanceTracker
 	reporter  *paymentReporter
+	paidLog   *paidLog
 
 	byKey      map[string]*orderbook.Order // open and final
 	final      []*orderbook.Order          // by time of the outcome
@@ -131,6 +132,9 @@ func (h *paymentHistory) pruneHistory() {
 			outcome.Status = StatusConfirmed
 		}
 		h.stageUsedKey(order, outcome)
+		if h.findLatestList(h.book.Orders) != nil { // A phone that pays no lists keeps no record of its purchases.
+			h.paidLog.addPruned(order)
+		}
 	}
 	h.removeOrders(pruned, nil)
 }
@@ -253,10 +257,11 @@ func (h *paymentHistory) mergeAttempts(order *orderbook.Order) (merged *orderboo
 	merged.Rows = nil
 	for _, other := range h.listOrders() {
 		if getListKey(other) == getListKey(order) {
-			merged.Rows, attempts = append(merged.Rows, other.Rows...), append(attempts, other)
-			merged.IsList, merged.OutcomeEnd = merged.IsList || other.IsList, max(merged.OutcomeEnd, other.OutcomeEnd)
+			merged.Rows, attempts = append(merged.Rows, other.ListRowsWithSource()...), append(attempts, other)
+			merged.OutcomeEnd = max(merged.OutcomeEnd, other.OutcomeEnd)
 		}
 	}
+	merged.IsList = attempts[0].IsList // Release 0.4.0 linked every retry to a list, also that of a single payment.
 	return merged, attempts
 }
 

@@ -36,16 +36,14 @@ func (p *testPhone) expectOtherKey(method func(*Client, Order) (Payment, error),
 	}
 }
 
-// continueList returns order under the key that the wallet names for the latest list.
+// continueList returns order under the key of the newest list that its plan shows.
 func (p *testPhone) continueList(order Order) Order {
 	p.n.t.Helper()
-	order.ContinuesLatestList = true
 	_, err := p.enter((*Client).Pay, order)
-	other, isOther := errors.AsType[*OtherKeyError](err)
-	if !isOther {
-		p.n.t.Fatalf("the order %q gave %v, expected an OtherKeyError", order.Key, err)
-	}
-	order.Key, order.IsKeyNew, order.ContinuesLatestList = other.Key, false, false
+	p.n.expectError(err, ErrRepeatsLatestList)
+	plan, err := p.PlanOrder(order, false)
+	p.n.Require(err)
+	order.Key, order.IsKeyNew = plan.Earlier[0].Key, false
 	return order
 }
 
@@ -64,10 +62,11 @@ func TestKeyOfAnEarlierWalletsListOutlastsAFurtherRestore(t *testing.T) {
 					phone.settle((*Client).Pay, Order{Key: fmt.Sprint(index), Outputs: []Output{newOutput(20, 1)}, IsList: true, IsRepeat: true})
 				}
 				n.Require(phone.Close())
-				n.dropOrderRecords()
+				n.addEntries(orderbook.MaxReadCount)
 				phone, order.IsRepeat = n.restoreFromPhrase(0), true
 				n.Require(phone.ConfirmNewKeys())
 				for range 2 {
+					order.PaysAgain = true
 					n.expectRows(phone.settle((*Client).Retry, order), slices.Repeat([]string{test.expected}, 3)...)
 				}
 				n.ExpectSpent(0, 15+uint64(test.laterListCount))
@@ -85,19 +84,17 @@ func TestListUnderANewKeyIsRefusedUntilTheUserSaysWhichCaseItIs(t *testing.T) {
 		phone.pay("first", rows...)
 		order := Order{Key: "second", Outputs: slices.Concat(buildList(4, 5)[1:])}
 		phone.expectLatestListError(order, 2, false)
-		order.ContinuesLatestList = true
-		phone.expectOtherKey((*Client).Pay, order, "first")
 		first, _ := phone.waitForStatus("first", StatusConfirmed, settleTimeout)
 		for _, key := range []string{"a", "b"} { // The latest list outlasts HistoryLimit.
 			phone.payAndConfirm(key, newOutput(10, 1))
 		}
-		order.ContinuesLatestList = false
-		if refusal := phone.start().expectLatestListError(order, 2, false); refusal.Key != "first" || !refusal.CreatedAt.Equal(first.CreatedAt) {
+		if refusal := phone.start().expectLatestListError(order, 1, false); refusal.Key != "first" || !refusal.CreatedAt.Equal(first.CreatedAt) {
 			n.t.Errorf("the error is %+v, expected the key and the time of the first list", refusal)
 		}
-		order.ContinuesLatestList = true
-		phone.expectOtherKey((*Client).Retry, order, "first")
 		order.Key = "first"
+		_, err = phone.Retry(order)
+		n.expectError(err, ErrMayBePaid) // The file has lost a paid row, and gained another.
+		order.PaysAgain = true
 		n.expectRows(phone.settle((*Client).Retry, order), "confirmed/already_paid", "confirmed", "confirmed", "dropped confirmed/already_paid")
 		phone.settle((*Client).Pay, Order{Key: "third", Outputs: buildList(4, 5), IsRepeat: true})
 		phone.settle((*Client).Pay, Order{Key: "other accounts", Outputs: buildList(6, 5)[4:]})
@@ -124,7 +121,7 @@ func TestInterruptedListIsFinishedOrRepeatedUnderAnotherKey(t *testing.T) {
 					lost.payAndConfirm("week before", rows...)
 					paidCount := lost.payFirstPartAndClose("week", rows)
 					phone, order := openSuccessor(n), Order{Key: "random", Outputs: reversed, IsKeyNew: true}
-					phone.expectLatestListError(order, paidCount, false)
+					phone.expectLatestListError(order, len(rows), false)
 					if order.IsRepeat = isRepeat; !isRepeat {
 						order = phone.continueList(order)
 					}
@@ -188,7 +185,7 @@ func TestListIsRefusedIfTheLatestOneCannotBeRead(t *testing.T) {
 			n.addEntries(10)
 			n.dropPageAnswers()
 		},
-		"too old": (*testNetwork).dropOrderRecords,
+		"too old": func(n *testNetwork) { n.addEntries(orderbook.MaxReadCount + 50) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
@@ -261,7 +258,8 @@ func TestPayoutIsRefusedOnlyAfterAListOfOwnMoney(t *testing.T) {
 		"list of one row": {[]Order{{Outputs: buildList(1, 4), IsList: true}}, 1},
 		"last row":        {[]Order{{Outputs: append(buildList(250, 4)[3:], newOutput(10, 4))}}, 1},
 		"payout":          {[]Order{{Outputs: buildList(2, 5), PayoutID: DerivePayoutID("other")}}, 0},
-		"purchase":        {[]Order{{Outputs: buildList(1, 5)}}, 0},
+		"purchase":        {[]Order{{Outputs: buildList(1, 4)}}, 0},
+		"equal purchase":  {[]Order{{Outputs: buildList(1, 5)}}, 1},
 		"merged purchase": {append([]Order{{Outputs: buildList(9, 4)[7:]}}, slices.Repeat([]Order{{Outputs: buildList(1, 1)}}, 11)...), 0},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -19,6 +19,8 @@ type loader struct {
 	record       accountRecord
 	orders       []*orderbook.Order
 	transactions []*orderbook.Transaction
+	// prunedEnd exceeds the number of every pruned order.
+	prunedEnd uint64
 }
 
 // load fills w from records, and stores what an upgrade or a replaced key has changed.
@@ -52,6 +54,7 @@ func (w *wallet) load(records map[string][]byte) error {
 	if err := w.book.Load(l.record.Account, l.orders, l.transactions); err != nil {
 		return fmt.Errorf("%w: %w", ErrStoreCorrupt, err)
 	}
+	w.paidLog.startLog(l.prunedEnd)
 	w.book.SetBalance(0, w.balance.Proven.Amount)
 	w.outage.loadOnlineTime()
 	w.orders.scheduleTakeover()
@@ -61,7 +64,7 @@ func (w *wallet) load(records map[string][]byte) error {
 
 // loadAccountRecord gives each component its fields of record, except the book.
 func (w *wallet) loadAccountRecord(record accountRecord) {
-	w.scanner.needsScan, w.latestList.latestListRecord = record.NeedsScan, record.latestListRecord
+	w.scanner.needsScan, w.paidLog.paidLogRecord = record.NeedsScan, record.paidLogRecord
 	w.history.prunedOldNumber, w.outage.onlineRecord = record.PrunedOldNumber, record.onlineRecord
 	w.commitTime, w.balance.balanceRecord = record.CommitTime, record.balanceRecord
 	w.incoming.incomingRecord, w.carrier.removedSaleHeight = record.incomingRecord, record.RemovedSaleHeight
@@ -71,7 +74,7 @@ func (w *wallet) loadAccountRecord(record accountRecord) {
 // buildAccountRecord inverts loadAccountRecord.
 func (w *wallet) buildAccountRecord() accountRecord {
 	return accountRecord{
-		w.book.Account, w.history.networkID, w.scanner.needsScan, w.latestList.latestListRecord, w.history.prunedOldNumber,
+		w.book.Account, w.history.networkID, w.scanner.needsScan, w.paidLog.paidLogRecord, w.history.prunedOldNumber,
 		w.outage.onlineRecord, w.commitTime, w.balance.balanceRecord, w.viewKeys.viewKeyRecord, w.incoming.incomingRecord,
 		w.carrier.removedSaleHeight,
 	}
@@ -80,7 +83,7 @@ func (w *wallet) buildAccountRecord() accountRecord {
 func (w *wallet) deriveVolatileState() {
 	w.deadlines.sortPending()
 	w.requests.turn, w.outbox.NextGroup = w.requests.storedTurn, w.requests.storedTurn.NextGroup
-	w.latestList.Reading.IsActive = false // A query at the start of a session would identify the phone.
+	w.paidLog.Reading.IsActive = false // A query at the start of a session would identify the phone.
 	w.history.sortFinal()
 	w.blockClock.addAnchor(clockAnchor{w.balance.Proven.Height, w.config.Network.genesis.GetSlot(w.balance.Proven.Time)})
 	for index := range w.incoming.payments {
@@ -108,7 +111,9 @@ func (l *loader) loadRecord(key string, data []byte) error {
 	case key == turnKey:
 		return decodeRecord(key, data, &w.requests.storedTurn)
 	case key == latestListKey:
-		return decodeRecord(key, data, &w.latestList.listReader)
+		w.batch.stage(key, nil)
+	case strings.HasPrefix(key, paidPrefix):
+		return w.paidLog.loadOrder(key, data)
 	case strings.HasPrefix(key, paymentPrefix):
 		return l.loadOrder(key, data)
 	case strings.HasPrefix(key, carriedPrefix):
@@ -120,6 +125,7 @@ func (l *loader) loadRecord(key string, data []byte) error {
 	case strings.HasPrefix(key, usedKeyPrefix):
 		var used usedKeyRecord
 		err := decodeRecord(key, data, &used)
+		l.prunedEnd = max(l.prunedEnd, used.Number+1)
 		w.history.usedKeys[key], w.history.nextNumber = used.prunedOutcome, max(w.history.nextNumber, used.Number+1)
 		return err
 	}

@@ -325,7 +325,7 @@ func (m *accountModel) finishLatestList(t *rapid.T) {
 	order := Order{Key: key, Outputs: debt.file, IsList: true, IsKeyNew: true}
 	_, err := w.Pay(order)
 	if errors.Is(err, ErrReadingHistory) {
-		w.runUntil("the list is read", func() bool { return !w.wallet.latestList.isReadingList() })
+		w.runUntil("the list is read", func() bool { return !w.wallet.paidLog.isReading() })
 		_, err = w.Pay(order)
 	}
 	if m.byKey[key] = debt; err == nil { // The edited file has no account of the latest list, so the user is not asked.

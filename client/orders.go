@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -29,16 +28,9 @@ type orderEntry struct {
 	outage        *outageTracker
 	reporter      *paymentReporter
 	history       *paymentHistory
-	latestList    *latestListTracker
+	paidLog       *paidLog
 
 	keys orderbook.KeySource
-}
-
-// attempt is an order that the book does not have yet.
-type attempt struct {
-	*orderbook.Order
-	// replaced holds the wallet's earlier attempts, whose rows the order has inherited.
-	replaced []*orderbook.Order
 }
 
 // Pay durably queues order and returns at once; the payment leaves in the next payload packets that have room. It works
@@ -46,13 +38,13 @@ type attempt struct {
 // rows with ReasonKeyMayBeForgotten again. After a storage error the order may or may not be queued: reopen the wallet
 // and repeat it with the same key.
 //
-// A list under a new key can return a *LatestListError, an *OtherKeyError or ErrReadingHistory, and a single payment
-// ErrKeyMayBeForgotten.
+// If the order's Plan has a Question that it does not answer, Pay returns a *LatestListError or ErrMayBePaid. A restored
+// wallet can also return ErrReadingHistory or ErrKeyMayBeForgotten.
 func (c *Client) Pay(order Order) (Payment, error) { return c.wallet.enterOrder(order, false) }
 
 // Retry makes a later attempt under order.Key, which pays only what is unpaid: the rows that were rejected, cancelled
-// or held, and those that order adds. No earlier attempt can execute afterwards. Without Outputs it repeats the rows and
-// the payout of the previous attempt. A payment of SignCode gets a new Code, and an unknown key is paid as by Pay.
+// or held, and those that order adds. No earlier attempt can execute afterwards. Without Outputs it repeats the rows of
+// the previous attempt, and without PayoutID its payout. A payment of SignCode gets a new Code, and an unknown key is paid as by Pay.
 //
 // While the previous attempt awaits an outcome, the same rows return it, and others return ErrPaymentOpen.
 func (c *Client) Retry(order Order) (Payment, error) { return c.wallet.enterOrder(order, true) }
@@ -75,25 +67,15 @@ func (w *wallet) enterOrder(order Order, isRetry bool) (Payment, error) {
 }
 
 func (e *orderEntry) addOrder(order Order, isRetry bool) (Payment, error) {
-	if isRetry && len(order.Outputs) == 0 {
-		previous := e.history.byKey[order.Key]
-		if previous == nil {
-			return Payment{}, e.history.newUnknownKeyError(order.Key)
-		}
-		order.PayoutID = previous.PayoutID
-		for _, output := range previous.ListOutputs() {
-			order.Outputs = append(order.Outputs, convertOutput(output))
-		}
-	}
 	existing, added, err := e.prepareAttempt(order, isRetry)
 	switch {
 	case err != nil:
 		return Payment{}, err
 	case added == nil:
 		return e.reporter.takeSnapshot(existing), nil
-	case isRetry && existing != nil && existing.IsCarried && !existing.IsSentDirectly && len(order.Outputs) == 1:
+	case isRetry && existing != nil && existing.IsCarried && !existing.IsSentDirectly && len(added.ListOutputs()) == 1:
 		added.IsCarried = true
-		if len(order.PayoutID) == 0 {
+		if len(added.PayoutID) == 0 {
 			added.SaleID = existing.SaleID
 		}
 	}
@@ -102,33 +84,14 @@ func (e *orderEntry) addOrder(order Order, isRetry bool) (Payment, error) {
 
 // prepareAttempt returns the payment with the key of order, if any, and the attempt that order adds, if any.
 func (e *orderEntry) prepareAttempt(order Order, isRetry bool) (existing *orderbook.Order, added *attempt, err error) {
-	e.deadlines.expireDeadlines()
-	if err := cmp.Or(order.validate(), e.committer.checkActive()); err != nil {
-		return nil, nil, err
-	}
-	existing, added = e.history.byKey[order.Key], &attempt{Order: e.newOrder(order)}
-	if ledger.OrderID(e.book.DeriveOrderID(order.Key)) == (ledger.OrderID{}) {
-		return nil, nil, fmt.Errorf("%w: Key %q spells the order ID zero, which no payment can have", ErrInvalidPayment, order.Key)
-	}
-	isSame := existing != nil && hasSameRows(existing, added.Order)
+	planned, err := e.planAttempt(order, isRetry)
 	switch {
-	case existing == nil:
-		if err = cmp.Or(e.history.checkUsedKey(order), e.checkQueue(order)); err == nil {
-			err = e.prepareNewKey(added, order, isRetry)
-		}
-	case !isSame && !isRetry:
-		err = ErrKeyReused
-	case isSame && existing.HasPendingRow(), !isRetry && (!existing.IsFinal() || !existing.HasForgottenRow()):
-		return existing, nil, nil
-	default:
-		err = cmp.Or(e.prepareSuccessor(added, existing, isRetry), e.checkQueue(order))
+	case err != nil:
+		return nil, nil, err
+	case planned.Order == nil:
+		return planned.existing, nil, nil
 	}
-	if err == nil && e.book.IsForgotten(added.Order) {
-		if err = ErrKeyMayBeForgotten; added.HasOldID {
-			err = ErrOldKeyMayBeForgotten
-		}
-	}
-	return existing, added, err
+	return planned.existing, planned, e.checkAttempt(planned, order)
 }
 
 func (e *orderEntry) checkQueue(order Order) error {
@@ -142,100 +105,13 @@ func (e *orderEntry) checkQueue(order Order) error {
 func (e *orderEntry) newOrder(order Order) *orderbook.Order {
 	return &orderbook.Order{
 		Number: e.history.nextNumber, Key: order.Key, Status: orderbook.StatusQueued, Rows: orderbook.NewRows(convertOutputs(order.Outputs)),
-		CreatedAt: e.wallClock.readTime(), PayoutID: slices.Clone(order.PayoutID),
+		CreatedAt: e.wallClock.readTime(), PayoutID: slices.Clone(order.PayoutID), ID: e.book.DeriveOrderID(order.Key),
 		IsKeyNew: order.IsKeyNew, IsList: order.IsList || len(order.Outputs) > 1 || order.ContinuesLatestList,
 	}
 }
 
 func hasSameRows(a, b *orderbook.Order) bool {
 	return bytes.Equal(a.PayoutID, b.PayoutID) && slices.Equal(ledger.SortOutputs(a.ListOutputs()), ledger.SortOutputs(b.ListOutputs()))
-}
-
-// prepareNewKey completes added, whose key the wallet has not used.
-func (e *orderEntry) prepareNewKey(added *attempt, order Order, isRetry bool) error {
-	e.book.PrepareFirstAttempt(added.Order, order.IsRepeat)
-	if !added.IsList {
-		return nil
-	}
-	for _, other := range e.history.listOrders() {
-		if bytes.Equal(other.ID, added.ID) { // It continues an earlier wallet's list with this key.
-			return e.prepareSuccessor(added, other, isRetry)
-		}
-	}
-	if order.IsRepeat {
-		return nil
-	}
-	own, latest, isIncomplete := e.history.findLatestList(e.book.Orders), new(orderbook.Order), false
-	switch reader := e.latestList.listReader; {
-	case reader == nil && (!e.book.Synchronized || e.latestList.NeedsLatestList), reader != nil && !reader.IsFinished:
-		return e.startListReading()
-	case reader != nil:
-		own, latest, isIncomplete = nil, reader.GetList(e.book.Base.Count), reader.IsIncomplete
-	case own != nil:
-		latest, _ = e.history.mergeAttempts(own)
-	}
-	latestKey := latest.Key
-	if own == nil && latest.ID != nil {
-		latestKey = orderbook.FormatListKey(latest.ID)
-	}
-	switch rowCount := countSharedRows(added.Order, latest); {
-	case !order.ContinuesLatestList && !bytes.Equal(added.ID, latest.ID):
-		isUnderPayouts := len(added.PayoutID) > 0 && len(latest.PayoutID) > 0 // The ledger pays each payout's rows once.
-		if isIncomplete || rowCount > 0 && !isUnderPayouts {
-			return &LatestListError{latestKey, latest.CreatedAt, rowCount, isIncomplete}
-		}
-	case len(latest.Rows) == 0 || isIncomplete && latest.ID == nil:
-		return ErrNoLatestList
-	case latestKey != "" && !bytes.Equal(added.ID, latest.ID):
-		// The ledger would not know a second key, so a restored wallet would pay the list again under it.
-		return &OtherKeyError{Key: latestKey}
-	default:
-		e.book.PrepareLaterAttempt(added.Order, latest, isRetry)
-	}
-	return nil
-}
-
-func countSharedRows(order, latest *orderbook.Order) (count int) {
-	isListed := make(map[uint32]bool, len(latest.Rows))
-	for _, row := range latest.Rows {
-		isListed[row.Recipient] = true
-	}
-	for _, row := range order.Rows {
-		if isListed[row.Recipient] {
-			count++
-		}
-	}
-	return count
-}
-
-// startListReading returns ErrReadingHistory, unless storage fails. The takeover comes first, so that no other wallet
-// can start a list after the reading.
-func (e *orderEntry) startListReading() error {
-	if e.latestList.listReader == nil {
-		e.latestList.setListReading(new(orderbook.ListReader))
-	}
-	e.batch.stageAccount()
-	e.latestList.Reading.IsActive = true
-	e.hurryTakeover()
-	if err := e.committer.commit(); err != nil {
-		return err
-	}
-	return ErrReadingHistory
-}
-
-// prepareSuccessor makes added the next attempt of the wallet's own order previous.
-func (e *orderEntry) prepareSuccessor(added *attempt, previous *orderbook.Order, isRetry bool) error {
-	merged, attempts := e.history.mergeAttempts(previous)
-	hasRefusal := merged.HasRow(orderbook.StatusRejected) || merged.HasRow(orderbook.StatusCancelled)
-	switch {
-	case merged.HasPendingRow() || !isRetry && merged.HasRow(orderbook.StatusHeld):
-		return ErrPaymentOpen
-	case hasRefusal && previous.ListKey != "" && previous.Number < e.history.prunedOldNumber:
-		return fmt.Errorf("%w, and an earlier release has pruned payments that may have retried it", ErrAlreadyFinal)
-	}
-	added.replaced = attempts
-	e.book.PrepareLaterAttempt(added.Order, merged, isRetry)
-	return nil
 }
 
 // commitAttempt adds the order to the book and stores it. If that fails, the wallet does not show it.
@@ -247,9 +123,6 @@ func (e *orderEntry) commitAttempt(added *attempt) (Payment, error) {
 		e.book.SignCode(order)
 	} else {
 		e.outbox.NoteUnsigned()
-	}
-	if order.IsList {
-		e.latestList.setListReading(nil)
 	}
 	e.batch.stageAccount()
 	if err := e.committer.commit(); err != nil {

@@ -72,26 +72,17 @@ func (c *Client) GetPayment(key string) (Payment, error) {
 	return Payment{}, c.wallet.history.newUnknownKeyError(key)
 }
 
-// ListLaterRecipients returns the accounts that other payments in the history have paid since the first attempt under key, or
-// may still pay. One of those may have been in place of an unpaid row, so ask the user before Retry pays its account.
-// isPayout says that the retry is under a payout, whose approval decides about other payouts' rows.
+// ListLaterRecipients returns the accounts in Plan.Earlier for a Retry of key with the same rows. isPayout says that the
+// retry is under a payout, if the payment has none.
 func (c *Client) ListLaterRecipients(key string, isPayout bool) (recipients []Account) {
-	w := c.wallet
-	w.mutex.Lock()
-	defer w.unlock()
-	target := w.history.byKey[key]
-	if target == nil {
-		return nil
+	order := Order{Key: key}
+	if payment, err := c.GetPayment(key); err == nil && isPayout && len(payment.PayoutID) == 0 {
+		order.PayoutID = DerivePayoutID(key) // Any payout gives the same comparison.
 	}
-	for _, other := range w.history.listOrders() {
-		if getListKey(other) == getListKey(target) || other.Number < target.GetFirstNumber() || isPayout && len(other.PayoutID) > 0 {
-			continue
-		}
-		for _, row := range other.Rows {
-			isLater := !row.IsInherited || other.GetFirstNumber() > target.GetFirstNumber()
-			if isLater && (row.MayBePaid() || !row.Status.IsFinal()) {
-				recipients = append(recipients, AccountFromIndex(row.Recipient))
-			}
+	plan, _ := c.PlanOrder(order, true) // An order without a plan has no earlier payments.
+	for _, earlier := range plan.Earlier {
+		for _, row := range earlier.Rows {
+			recipients = append(recipients, row.Recipient)
 		}
 	}
 	return recipients

@@ -25,18 +25,18 @@ const (
 
 // queryPlanner chooses the account query of each packet, from what the other components lack.
 type queryPlanner struct {
-	genesis    *chain.Genesis
-	key        ed25519.PrivateKey
-	link       guardLink
-	book       *orderbook.Book
-	viewKeys   *viewKeyCache
-	packets    *packetLog
-	outage     *outageTracker
-	incoming   *incomingList
-	fork       *forkDetector
-	latestList *latestListTracker
-	scanner    *sentScanner
-	reader     *accountReader
+	genesis  *chain.Genesis
+	key      ed25519.PrivateKey
+	link     guardLink
+	book     *orderbook.Book
+	viewKeys *viewKeyCache
+	packets  *packetLog
+	outage   *outageTracker
+	incoming *incomingList
+	fork     *forkDetector
+	paidLog  *paidLog
+	scanner  *sentScanner
+	reader   *accountReader
 
 	// lastPacket carried a query, or had none waiting.
 	lastPacket uint64
@@ -93,7 +93,7 @@ func (p *queryPlanner) newArrivalsQuery(known ledger.Checkpoint) *ledger.Query {
 // reconnection, which the order's delay is to prevent.
 func (p *queryPlanner) planQuery() plannedQuery {
 	isOnline := !p.outage.isInOutage()
-	return p.findMostUrgentQuery(isOnline, p.reader.isRequested() && !p.reader.isQueryDelayed(), isOnline && p.latestList.Reading.IsActive)
+	return p.findMostUrgentQuery(isOnline, p.reader.isRequested() && !p.reader.isQueryDelayed(), isOnline && p.paidLog.Reading.IsActive)
 }
 
 // planCodeQuery returns the query of SignHistoryCode, or nil.
@@ -111,7 +111,7 @@ func (p *queryPlanner) planCodeQuery() *ledger.Query {
 }
 
 // findMostUrgentQuery considers every answer so far. mayServeOrders allows the queries for which orders wait,
-// mayServeRequests those of requestQuery, and mayReadAhead those for the latest list and of a receivedSearch.
+// mayServeRequests those of requestQuery, and mayReadAhead those of the paidLog and of a receivedSearch.
 func (p *queryPlanner) findMostUrgentQuery(mayServeOrders, mayServeRequests, mayReadAhead bool) plannedQuery {
 	switch {
 	case !p.book.Synchronized:
@@ -120,8 +120,8 @@ func (p *queryPlanner) findMostUrgentQuery(mayServeOrders, mayServeRequests, may
 		return plannedQuery{query: p.newQuery(ledger.QuerySent, p.scanner.scan.page.Start), isUrgent: true}
 	case p.scanner.needsScan || mayServeOrders && p.book.NeedsHistory():
 		return plannedQuery{query: p.newQuery(ledger.QuerySent, ledger.Checkpoint{}), isUrgent: true}
-	case mayReadAhead && p.latestList.canReadList():
-		return plannedQuery{query: p.newQuery(ledger.QuerySent, p.latestList.listReader.Cursor), isUrgent: true}
+	case mayReadAhead && p.paidLog.canRequestPage():
+		return plannedQuery{query: p.newQuery(ledger.QuerySent, p.paidLog.getCursor()), isUrgent: true}
 	case mayServeRequests && p.reader.incomingCursor != nil:
 		return p.planGapQuery()
 	case mayServeRequests && (p.reader.incomingFrom != 0 || p.reader.isRequestedByCode):
@@ -149,7 +149,7 @@ func (p *queryPlanner) expireQueries() {
 
 // handleOutageEnd takes the result of outageTracker.advanceOnlineTime after a long outage.
 func (p *queryPlanner) handleOutageEnd(drawDeparture func() uint64) {
-	p.latestList.Reading = readingState{}
+	p.paidLog.Reading = readingState{}
 	if p.reader.delayRequests(drawDeparture) {
 		p.frozenUntil = 0
 	}
@@ -190,8 +190,8 @@ func (p *queryPlanner) countQuery(query *ledger.Query) {
 		p.fork.countSearchRequest(query.End)
 	case scan != nil && query.End == scan.page.Start:
 		scan.countRequest()
-	case p.latestList.isReadingList() && query.End == p.latestList.listReader.Cursor:
-		p.latestList.countListRequest()
+	case p.paidLog.isReading() && query.End == p.paidLog.getCursor():
+		p.paidLog.countPageRequest()
 	}
 }
 

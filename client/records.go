@@ -18,7 +18,7 @@ const (
 	accountKey        = "account"
 	incomingKey       = "incoming"
 	clockKey          = "clock"
-	latestListKey     = "latest-list"
+	latestListKey     = "latest-list" // only of release 0.5.0
 	scanKey           = "scan"
 	turnKey           = "turn"
 	directoryKey      = "directory"
@@ -26,6 +26,7 @@ const (
 	carriedPrefix     = "carried/"      // + carried number
 	carriedScanPrefix = "carried-scan/" // + outbox group
 	transactionPrefix = "transaction/"  // + sequence number
+	paidPrefix        = "paid/"         // + payment number, or 1 + entry index and the output index
 	receiptPrefix     = "receipt/"      // + transaction id
 	usedKeyPrefix     = "used/"         // + hash of an idempotency key
 )
@@ -37,7 +38,7 @@ type accountRecord struct {
 	NetworkID string `json:"network"`
 	// NeedsScan is sentScanner.needsScan.
 	NeedsScan bool `json:"needs_scan,omitempty"`
-	latestListRecord
+	paidLogRecord
 	// PrunedOldNumber is paymentHistory.prunedOldNumber.
 	PrunedOldNumber uint64 `json:"pruned_old_number,omitempty"`
 	onlineRecord

@@ -165,7 +165,7 @@ func TestHeldOrdersAndCodesOfVersion1KeepTheirMeaning(t *testing.T) {
 		phone.waitForStatus("cancelled", StatusCancelled, recoveryTimeout)
 		phone.waitForStatus("code", StatusConfirmed, 0)
 
-		retried, err := phone.start().Retry(Order{Key: "held code"})
+		retried, err := phone.start().Retry(Order{Key: "held code", PaysAgain: true})
 		n.Require(err)
 		phone.acceptReceipt(carrier.carry(retried.Code, StatusConfirmed, settleTimeout))
 		phone.waitForStatus("held", StatusHeld, 0)
@@ -222,7 +222,8 @@ func TestStoreOfTheFirstReleaseRefusesAKeyUnlessItNamesEveryTransaction(t *testi
 				_, err := phone.Pay(Order{Key: "invoice", Outputs: []Output{newOutput(2, 100)}})
 				n.expectError(err, expected)
 				n.Require(phone.ConfirmNewKeys())
-				phone.payAndConfirm("invoice", newOutput(2, 100))
+				phone.settle((*Client).Pay, Order{Key: "invoice", Outputs: []Output{newOutput(2, 100)}, PaysAgain: true})
+				n.ExpectSpent(0, 200)
 			})
 		})
 	}

@@ -16,10 +16,8 @@ import (
 // Releases 0.3.0 and 0.4.0 stored records of version 2. Any number of their wallets could pay, and a retry or
 // correction was a payment with a key of its own.
 
-const listPrefixV2 = "list/"
-
 // obsoletePrefixesV2 start the keys of what those wallets read or kept in order to compare orders.
-var obsoletePrefixesV2 = []string{"foreign", "recipients/", listPrefixV2}
+var obsoletePrefixesV2 = []string{"foreign", "recipients/", "list/"}
 
 type accountRecordV2 struct {
 	accountRecord
@@ -34,9 +32,8 @@ type orderV2 struct {
 	// FirstOutputs holds, by transaction ID, the index of the order's first output, unless that is 0.
 	FirstOutputs map[string]int `json:"first_outputs,omitempty"`
 	// IsLimitFixed or ComparisonEnd is set unless the wallet knew that no entry of another copy had paid the order.
-	IsLimitFixed   bool   `json:"limit_fixed,omitempty"`
-	ComparisonEnd  uint64 `json:"comparison_end,omitempty"`
-	ExecutionIndex uint64 `json:"execution_index,omitempty"`
+	IsLimitFixed  bool   `json:"limit_fixed,omitempty"`
+	ComparisonEnd uint64 `json:"comparison_end,omitempty"`
 }
 
 // upgradeRecords returns the changes that bring records to the present version.
@@ -61,14 +58,12 @@ func convertRecordsV2(records, changes map[string][]byte, key ed25519.PrivateKey
 		}
 	}
 	account, listKeys := old.accountRecord, map[string]string{}
-	var hasList bool
-	var listEnd uint64 // 1 + the index of an entry of the wallet's latest list, or 0
 	for _, name := range slices.Sorted(maps.Keys(records)) {
 		isObsolete := slices.ContainsFunc(obsoletePrefixesV2, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 		switch data := records[name]; {
 		case !isOldRecord(data):
 		case isObsolete:
-			changes[name], hasList = nil, hasList || strings.HasPrefix(name, listPrefixV2)
+			changes[name] = nil
 		case strings.HasPrefix(name, usedKeyPrefix):
 			var used usedKeyRecord
 			_ = decodeRecord(name, data, &used) // Loading reports a damaged record.
@@ -78,10 +73,7 @@ func convertRecordsV2(records, changes map[string][]byte, key ed25519.PrivateKey
 			if err := decodeRecord(name, data, &stored); err != nil {
 				return err
 			}
-			order := stored.convert(key, old.ForeignEnd, listKeys)
-			if changes[name] = encodeRecord(order); order.IsList {
-				listEnd = stored.ExecutionIndex + 1
-			}
+			changes[name] = encodeRecord(stored.convert(key, old.ForeignEnd, listKeys))
 		}
 	}
 	if !isOldRecord(records[accountKey]) {
@@ -92,7 +84,6 @@ func convertRecordsV2(records, changes map[string][]byte, key ed25519.PrivateKey
 	if account.BalanceSentCount >= old.ForeignEnd && account.Proven.Height > 0 {
 		account.UnknownHeight = account.Proven.Height
 	}
-	account.NeedsLatestList = old.ForeignEnd > 0 && listEnd <= old.ForeignEnd || hasList && listEnd == 0
 	changes[accountKey] = encodeRecord(account)
 	return nil
 }
@@ -104,6 +95,9 @@ func (o *orderV2) convert(accountKey ed25519.PrivateKey, foreignEnd uint64, list
 	order.IsList, listKeys[order.Key] = len(order.Rows) > 1 || o.List != nil, order.ListKey
 	if !o.IsLimitFixed && o.ComparisonEnd == 0 {
 		order.Since = foreignEnd
+	}
+	if order.ListKey != order.Key {
+		order.OutcomeEnd = 1 // A retry must not pass for the beginning of its list.
 	}
 	outputIndexes := maps.Clone(o.FirstOutputs)
 	if outputIndexes == nil {

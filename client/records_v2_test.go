@@ -232,9 +232,13 @@ func TestWalletThatRelease4RestoredHasUnknownEntries(t *testing.T) {
 		n.expectRows(payment, slices.Concat(slices.Repeat([]string{"dismissed"}, 80), slices.Repeat([]string{"confirmed"}, 120))...)
 		// A further wallet reads both halves of that list.
 		n.Require(phone.Close())
-		order.Key = "random"
+		order.Key, order.ContinuesLatestList = "random", false
 		phone = n.restoreFromPhrase(0)
-		phone.settle((*Client).Retry, phone.continueList(order))
+		order = phone.continueList(order)
+		_, err = phone.Retry(order)
+		n.expectError(err, ErrRepeatsLatestList)
+		order.ContinuesLatestList = true
+		phone.settle((*Client).Retry, order)
 		n.ExpectSpent(0, 11+1+5+1000)
 	})
 }

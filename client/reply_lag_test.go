@@ -41,10 +41,7 @@ func checkReplyLag(t *testing.T, network modelNetwork) {
 		deliverLateReply := func() {}
 		for slot := range 16 {
 			order := Order{Key: fmt.Sprint(slot), Outputs: buildList(rapid.SampledFrom([]int{0, 0, 1, 2, 250}).Draw(t, "rows"), 5)}
-			// The first list waits for a proof, or starts a reading that no later list may end.
-			if order.IsRepeat = slot > 0; prompt.wallet.latestList.listReader != nil {
-				order.Outputs = order.Outputs[:min(len(order.Outputs), 1)]
-			}
+			order.IsRepeat = slot > 0 // The first list waits for a proof, or starts a reading.
 			asksBalance := slot == 0 && rapid.Bool().Draw(t, "balance")
 			var number uint64
 			var requests [2][]byte

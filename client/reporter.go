@@ -52,7 +52,7 @@ func (r *paymentReporter) takeSnapshot(order *orderbook.Order) Payment {
 		return Status(status)
 	}
 	payment := Payment{
-		Key: stored.Key, Status: convertStatus(stored.Status), Rows: make([]Row, len(stored.Rows)),
+		Key: stored.Key, Status: convertStatus(stored.Status), Rows: make([]Row, 0, len(stored.Rows)),
 		CreatedAt: stored.CreatedAt, FinalAt: stored.FinalAt, LeavesAt: r.outage.estimateDeparture(stored),
 		CancelRequested: stored.CancelRequested, PayoutID: slices.Clone(stored.PayoutID), Code: stored.Code,
 		SaleID: stored.SaleID, NeedsCode: stored.NeedsCode(), IsSentDirectly: stored.IsCarried && stored.IsSentDirectly,
@@ -68,16 +68,23 @@ func (r *paymentReporter) takeSnapshot(order *orderbook.Order) Payment {
 	if r.book.IsReplaced {
 		payment.LeavesAt = time.Time{}
 	}
-	for index, row := range stored.Rows {
-		_, reason := convertOutcome(row.Outcome)
-		if row.IsInherited && row.Status == orderbook.StatusConfirmed {
-			reason = ReasonAlreadyPaid
-		} else if row.IsAbandoned {
-			reason = ReasonWalletReplaced
+	for _, row := range stored.Rows {
+		if converted := convertRow(row); !row.IsReversed {
+			converted.Status = convertStatus(row.Status)
+			payment.Rows = append(payment.Rows, converted)
 		}
-		payment.Rows[index] = Row{convertOutput(row.GetOutput()), convertStatus(row.Status), reason, row.TransactionID, row.IsDropped}
 	}
 	return payment
+}
+
+func convertRow(row orderbook.Row) Row {
+	_, reason := convertOutcome(row.Outcome)
+	if row.IsInherited && row.Status == orderbook.StatusConfirmed {
+		reason = ReasonAlreadyPaid
+	} else if row.IsAbandoned {
+		reason = ReasonWalletReplaced
+	}
+	return Row{convertOutput(row.GetOutput()), Status(row.Status), reason, row.TransactionID, row.IsDropped}
 }
 
 func (s Status) markOverdue() Status {

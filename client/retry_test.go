@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -45,7 +46,7 @@ func TestRetryPaysOnlyWhatIsUnpaid(t *testing.T) {
 							n.Require(phone.Close())
 							phone = n.restoreFromPhrase(0)
 						}
-						payment = phone.settle((*Client).Retry, Order{Key: "week", Outputs: file, IsList: true})
+						payment = phone.settle((*Client).Retry, Order{Key: "week", Outputs: file, IsList: true, PaysAgain: true})
 					}
 					n.expectRows(payment, testCase.expected...)
 					phone.settle((*Client).Retry, Order{Key: "week"})
@@ -71,7 +72,7 @@ func TestEditedAndReorderedListsPayEachRowOnce(t *testing.T) {
 		"inserted":  {slices.Concat(original[:2], []Output{newOutput(2, 1<<8)}, original[2:]), 1 << 8},
 		"repeated":  {slices.Concat(original[100:], original[:101]), 5},
 	} {
-		// With IsRepeat the wallet reads nothing, so only the ledger recognises the rows.
+		// With IsRepeat the wallet reads nothing, so only the ledger recognises the rows. Otherwise it questions some edits.
 		for _, isRepeat := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, ", IsRepeat ", isRepeat), func(t *testing.T) {
 				runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
@@ -80,7 +81,10 @@ func TestEditedAndReorderedListsPayEachRowOnce(t *testing.T) {
 					lost.payFirstPartAndClose("week", original)
 					for range 2 {
 						phone := n.restoreFromPhrase(0)
-						phone.settle((*Client).Pay, Order{Key: "week", Outputs: testCase.edited, IsRepeat: isRepeat})
+						order := Order{Key: "week", Outputs: testCase.edited, IsRepeat: isRepeat}
+						_, err := phone.enter((*Client).Pay, order)
+						order.PaysAgain = errors.Is(err, ErrMayBePaid)
+						phone.settle((*Client).Pay, order)
 						n.Require(phone.Close())
 						n.ExpectSpent(0, 2000+testCase.added)
 					}
@@ -234,14 +238,21 @@ func TestOneKeySpansOwnMoneyAndAPayout(t *testing.T) {
 		for _, payoutIDs := range [][2][]byte{{nil, payoutID}, {payoutID, nil}} {
 			t.Run(fmt.Sprint(name, ", payout first ", payoutIDs[0] != nil), func(t *testing.T) {
 				runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-					n.ApprovePayout(ledger.PayoutID(payoutID), 0, convertOutputs(rows))
+					isPayoutFirst, lastRow := payoutIDs[0] != nil, "confirmed"
+					if isPayoutFirst {
+						n.ApprovePayout(ledger.PayoutID(payoutID), 0, convertOutputs(rows))
+					}
 					phone := n.connectPhone(0, lossless)
 					backup := phone.copyStore()
 					phone.signUncarriedCodes(1)
 					phone.settle((*Client).Pay, Order{Key: "week", Outputs: rows[:2], PayoutID: payoutIDs[0]})
-					n.Require(phone.Close())
+					if n.Require(phone.Close()); !isPayoutFirst {
+						n.ApprovePayout(ledger.PayoutID(payoutID), 0, convertOutputs(rows))
+					} else if name != "same wallet" {
+						lastRow = "rejected/needs_payout" // That wallet does not know the list's payout.
+					}
 					payment := openSecond(phone, backup).settle((*Client).Retry, Order{Key: "week", Outputs: rows, PayoutID: payoutIDs[1], IsRepeat: true})
-					n.expectRows(payment, "confirmed/already_paid", "confirmed/already_paid", "confirmed")
+					n.expectRows(payment, "confirmed/already_paid", "confirmed/already_paid", lastRow)
 					for row, count := range n.countCredits() {
 						if count != 1 {
 							n.t.Errorf("%+v is paid %d times, expected 1", row, count)

@@ -84,12 +84,13 @@ func TestExpiredCodeIsProvenVoid(t *testing.T) {
 		t.Run(fmt.Sprint("sequence ", sequence), func(t *testing.T) {
 			runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 				n.executeCancels(0, 0, sequence)
-				buyer := n.replaceKey() // It takes the account's history without a takeover.
-				n.Require(buyer.ConfirmNewKeys())
+				buyer := n.replaceKey()      // It takes the account's history without a takeover.
 				sequence += min(sequence, 1) // The replacement skips a number of an account that has sent anything.
 				n.Require(buyer.RequestBalance())
 				time.Sleep(20 * slotLength)
-				code := buyer.signLaterCode(0)
+				payment, err := buyer.SignCode(Order{Key: "random", Outputs: []Output{newOutput(1, 5)}, IsKeyNew: true}, "")
+				n.Require(err)
+				code := payment.Code
 				cancel := ledger.UnsignedTransaction{Kind: ledger.KindCancel, Sequence: sequence + ledger.WindowSize}
 				signed, _, err := cancel.SignHedged(buyer.config.Network.genesis.ID(), buyer.wallet.key, nil, nil)
 				n.Require(err)

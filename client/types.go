@@ -44,12 +44,16 @@ var (
 	// ErrOldKeyMayBeForgotten is ErrKeyMayBeForgotten for a payment with IsKeyOld, which Client.ConfirmNewKeys does not prevent.
 	ErrOldKeyMayBeForgotten = fmt.Errorf("%w, which such a wallet has used", ErrKeyMayBeForgotten)
 	// ErrRepeatsLatestList matches a *LatestListError.
-	ErrRepeatsLatestList = errors.New("client: the list may repeat the account's latest list")
-	// ErrNoLatestList reports Order.ContinuesLatestList although the wallet knows no list that it could continue.
-	ErrNoLatestList = errors.New("client: the account's latest list is unknown, so it cannot be continued")
-	// ErrReadingHistory reports a list that waits for the account's latest one to be read. Nothing was queued, and the
+	ErrRepeatsLatestList = errors.New("client: the list may repeat recent payments of the account")
+	// ErrMayBePaid reports any other order whose Plan has a Question that it does not answer. Nothing was queued.
+	ErrMayBePaid = errors.New("client: another payment may have paid this; see PlanOrder, and set PaysAgain if it is still owed")
+	// ErrPlanChanged reports an Order.PlanDigest that is no longer that of the order's Plan. Nothing was queued.
+	ErrPlanChanged = errors.New("client: the order would no longer do what its plan showed")
+	// ErrNoLatestList reports Order.ContinuesLatestList although the wallet knows no earlier payment of the rows, or not all.
+	ErrNoLatestList = errors.New("client: the earlier payments of this list are unknown, so it cannot be continued")
+	// ErrReadingHistory reports an order that waits for the account's recent payments to be read. Nothing was queued, and the
 	// call has started the reading. Repeat it once Health.IsReadingHistory has ended.
-	ErrReadingHistory = errors.New("client: the wallet must first read the account's latest list")
+	ErrReadingHistory = errors.New("client: the wallet must first read the account's recent payments")
 	// ErrNotSynchronized reports a call that needs a proof of the account first, as in a newly enrolled or
 	// restored wallet, or after 64 codes without a proof.
 	ErrNotSynchronized = errors.New("client: the wallet must check its balance once, by signal or by a balance code")
@@ -123,12 +127,33 @@ type Order struct {
 	IsKeyNew bool
 	// IsList makes an order of one output a list, as several outputs do. Its key then pays each recipient once.
 	IsList bool
-	// IsRepeat and ContinuesLatestList answer a *LatestListError. The first says that the list is a new one. The second
-	// says that it is the latest list under another key, so that only the unpaid rows are paid. It is for a list without
-	// LatestListError.Key, and otherwise returns an *OtherKeyError.
-	IsRepeat            bool
-	ContinuesLatestList bool
+	// MayBeRerun says that the caller would draw another Key if the user entered this single payment again. It is then also
+	// compared with the single payments of the last RepeatWindow.
+	MayBeRerun bool
+	// IsRepeat answers QuestionIsNew with yes, and PaysAgain either Question. ContinuesLatestList answers either with no: the
+	// rows that Plan.Earlier may have paid become StatusDismissed, and the others are paid. If it has only
+	// one list, and that has a key, the result is an *OtherKeyError.
+	IsRepeat, PaysAgain, ContinuesLatestList bool
+	// PlanDigest, if it is not empty, is the Plan.Digest that the user has agreed to.
+	PlanDigest string
+
+	// isSale marks the payment of a seller's request, which is a debt of its own and waits for no reading.
+	isSale bool
 }
+
+// OtherKeyError reports a list that has another key. Nothing was queued: use Key with Client.Retry.
+type OtherKeyError struct {
+	Key string
+	// cause is nil, or the error for a key that has left the history.
+	cause error
+}
+
+func (e *OtherKeyError) Error() string {
+	return fmt.Sprintf("client: this list has the key %q", e.Key)
+}
+
+// Unwrap returns ErrPruned or ErrAlreadyFinal if the list had the caller's key before, and otherwise nil.
+func (e *OtherKeyError) Unwrap() error { return e.cause }
 
 // Row is one output of a payment with its outcome.
 type Row struct {
@@ -277,7 +302,7 @@ type Health struct {
 	IsReplaced bool `json:"replaced,omitempty"`
 	// IsTakingOver is set in a restored wallet until one of its transactions has executed. See Client.TakeOver.
 	IsTakingOver bool `json:"taking_over,omitempty"`
-	// IsReadingHistory is set from ErrReadingHistory until the latest list is read, or an outage or a reopening pauses that.
+	// IsReadingHistory is set from ErrReadingHistory until the payments are read, or an outage or a reopening pauses that.
 	IsReadingHistory bool `json:"reading_history,omitempty"`
 	// HasStorageFailure is set after ErrStorage, until the wallet is opened again. It then sends and learns nothing.
 	HasStorageFailure bool `json:"storage_failed,omitempty"`

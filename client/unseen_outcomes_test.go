@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bilvana/mixledger/client/orderbook"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
@@ -16,8 +17,8 @@ func TestContinuedListLeavesADroppedRejectedRowRefused(t *testing.T) {
 		n.expectRows(phone.settle((*Client).Pay, Order{Key: "week", Outputs: first}), "confirmed", "rejected/insufficient_funds")
 		phone.settle((*Client).Retry, Order{Key: "week", Outputs: []Output{newOutput(10, 5), newOutput(12, 6)}})
 		n.connectPhone(1, lossless).payAndConfirm("gift", newOutput(0, openingBalance))
-		order := Order{Key: "again", Outputs: first, ContinuesLatestList: true}
-		phone.expectOtherKey((*Client).Pay, order, "week")
+		order := Order{Key: "again", Outputs: first}
+		phone.expectLatestListError(order, 1, false)
 		n.Require(phone.Close())
 		phone = n.restoreFromPhrase(0)
 		payment := phone.settle((*Client).Pay, phone.continueList(order))
@@ -54,7 +55,7 @@ func TestRepeatedContinuationDoesNotPayForgottenRowsAfterConfirmNewKeys(t *testi
 		for _, key := range []string{"second", "third"} {
 			lost.settle((*Client).Pay, Order{Key: key, Outputs: []Output{newOutput(20, 1), newOutput(21, 1)}, IsRepeat: true})
 		}
-		for index := range 2 * ledger.RememberedCount {
+		for index := range orderbook.MaxReadCount {
 			lost.payAndConfirm(fmt.Sprint("purchase-", index), newOutput(2, 1))
 		}
 		lost.settle((*Client).Retry, Order{Key: "week", Outputs: rows})
@@ -63,6 +64,7 @@ func TestRepeatedContinuationDoesNotPayForgottenRowsAfterConfirmNewKeys(t *testi
 		phone := n.restoreFromPhrase(0)
 		order := phone.continueList(Order{Key: "new key", Outputs: rows})
 		n.Require(phone.ConfirmNewKeys())
+		order.PaysAgain = true
 		for range 2 {
 			_, _ = phone.enter((*Client).Pay, order)
 			time.Sleep(recoveryTimeout)

@@ -54,8 +54,8 @@ type wallet struct {
 	headers        *headerWaitList
 	carriedScanner *carriedScanner
 	reporter       *paymentReporter
+	paidLog        *paidLog
 	history        *paymentHistory
-	latestList     *latestListTracker
 	scanner        *sentScanner
 	scanStore      *scanStore
 	reader         *accountReader
@@ -171,6 +171,7 @@ func (w *wallet) commit() error {
 	startTime := time.Now()
 	orders := w.stageBook()
 	w.history.pruneHistory()
+	w.paidLog.dropOldOrders()
 	w.scanStore.stageScans()
 	if w.batch.isAccountChanged {
 		w.batch.stage(accountKey, encodeRecord(w.buildAccountRecord()))

@@ -3,6 +3,7 @@ package client
 import (
 	"crypto/ed25519"
 	"errors"
+	"time"
 
 	"github.com/bilvana/mixledger/client/orderbook"
 	"github.com/bilvana/mixledger/client/outbox"
@@ -69,12 +70,15 @@ func (w *wallet) wireVerifiers(config *Config, link link) {
 	w.reporter = &paymentReporter{
 		onUpdate: config.OnUpdate, callbacks: w.callbacks, book: w.book, deadlines: w.deadlines, outage: w.outage,
 	}
+	w.paidLog = &paidLog{
+		genesis: genesis, batch: w.batch, book: w.book, blockClock: w.blockClock, fork: w.fork, read: map[string]*orderbook.PastOrder{},
+		getProvenTime: func() time.Time { return w.history.getProvenTime() },
+	}
 	w.history = &paymentHistory{
 		config: config, genesis: genesis, networkID: config.Network.ID(), wallClock: config.WallClock, link: link,
 		batch: w.batch, book: w.book, balance: w.balance, reporter: w.reporter, byKey: map[string]*orderbook.Order{},
-		usedKeys: map[string]prunedOutcome{},
+		usedKeys: map[string]prunedOutcome{}, paidLog: w.paidLog,
 	}
-	w.latestList = &latestListTracker{batch: w.batch, book: w.book, fork: w.fork}
 	w.scanner = &sentScanner{
 		genesis: genesis, discardsReceipts: config.DiscardReceipts, batch: w.batch, book: w.book, balance: w.balance,
 		parts: w.parts, fork: w.fork, reporter: w.reporter,
@@ -94,14 +98,14 @@ func (w *wallet) wireDrivers(config *Config, link link) {
 	genesis := config.Network.genesis
 	w.planner = &queryPlanner{
 		genesis: genesis, key: w.key, link: link, book: w.book, viewKeys: w.viewKeys, packets: w.packets,
-		outage: w.outage, incoming: w.incoming, fork: w.fork, latestList: w.latestList, scanner: w.scanner,
+		outage: w.outage, incoming: w.incoming, fork: w.fork, paidLog: w.paidLog, scanner: w.scanner,
 		reader: w.reader,
 	}
 	w.codes = &codeEncoder{network: config.Network, link: link, viewKeys: w.viewKeys}
 	w.orders = &orderEntry{
 		genesis: genesis, maxQueuedRows: config.MaxQueuedRows, wallClock: config.WallClock, committer: w, batch: w.batch,
 		book: w.book, outbox: w.outbox, deadlines: w.deadlines, outage: w.outage, reporter: w.reporter,
-		history: w.history, latestList: w.latestList,
+		history: w.history, paidLog: w.paidLog,
 	}
 	w.requests = &requestBuilder{
 		link: link, batch: w.batch, book: w.book, outbox: w.outbox, blockClock: w.blockClock, viewKeys: w.viewKeys,
@@ -111,7 +115,7 @@ func (w *wallet) wireDrivers(config *Config, link link) {
 	w.answers = &answerProcessor{
 		config: config, genesis: genesis, key: w.key, link: link, committer: w, batch: w.batch, callbacks: w.callbacks,
 		book: w.book, blockClock: w.blockClock, viewKeys: w.viewKeys, balance: w.balance, packets: w.packets,
-		parts: w.parts, carrier: w.carrier, fork: w.fork, headers: w.headers, history: w.history, latestList: w.latestList,
+		parts: w.parts, carrier: w.carrier, fork: w.fork, headers: w.headers, history: w.history, paidLog: w.paidLog,
 		scanner: w.scanner, carriedScanner: w.carriedScanner, reader: w.reader, planner: w.planner,
 	}
 }

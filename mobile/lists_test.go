@@ -43,10 +43,16 @@ func TestCorrectedListAndFurtherBuyer(t *testing.T) {
 		requireKind(t, getError(seller.Pay(corrected)), "key_reused")
 		requireKind(t, getError(seller.Pay(renamed)), "repeated_list")
 		corrected.AllowRetry()
-		renamed.ContinueLatestList()
-		requireKind(t, getError(seller.Pay(renamed)), "other_list_name")
+		plan := decodeJSON[client.Plan](seller.PlanOrder(renamed))
+		if plan.Question != client.QuestionIsNew || len(plan.Earlier) != 1 || plan.Earlier[0].Key != "first" || plan.Earlier[0].Total != 5 {
+			t.Errorf("the plan is %+v, expected a question about the paid row of the first list", plan)
+		}
+		renamed.AllowRepeat()
+		renamed.SetPlanDigest("another plan")
+		requireKind(t, getError(seller.Pay(renamed)), "plan_changed")
 		extended := buildList("first", 3)
 		extended.AllowRetry()
+		extended.AllowAgain()
 		for _, order := range []*Order{corrected, extended} {
 			if rows := payList(order).Rows; rows[0].Reason != client.ReasonAlreadyPaid || rows[1].Status != client.StatusConfirmed || rows[1].Reason != "" {
 				t.Errorf("the rows are %+v, expected one that was paid earlier and one that is paid now", rows)

@@ -45,7 +45,7 @@ func (o *Order) AllowRetry() { o.order.IsRetry = true }
 // AllowCancelled answers cancelled_rows: the attempt also pays what was cancelled.
 func (o *Order) AllowCancelled() { o.order.PaysCancelled = true }
 
-// AllowAgain answers paid_since: the attempt also pays accounts that another payment has paid since the first.
+// AllowAgain answers paid_since: the order also pays what the earlier payments of its plan may have paid.
 func (o *Order) AllowAgain() { o.order.PaysAgain = true }
 
 // AllowHeld answers held_rows: the attempt also pays what an earlier version held.
@@ -54,8 +54,11 @@ func (o *Order) AllowHeld() { o.order.PaysHeld = true }
 // AllowRepeat answers repeated_list: this is a new list, and pays every row.
 func (o *Order) AllowRepeat() { o.order.IsRepeat = true }
 
-// ContinueLatestList answers repeated_list: this is that list, and pays only its unpaid rows. It is for a list of 0.4.0 or
-// earlier. A list with a key gives other_list_name, and is finished under that key with AllowRetry.
+// SetPlanDigest makes Pay fail with plan_changed unless the order still has the plan with that digest.
+func (o *Order) SetPlanDigest(digest string) { o.order.PlanDigest = digest }
+
+// ContinueLatestList answers repeated_list or paid_since with no: the rows that may be paid are dismissed, and the others
+// are paid. Finish an earlier list that has a key under that key instead, with AllowRetry.
 func (o *Order) ContinueLatestList() { o.order.ContinuesLatestList = true }
 
 // ParseAmount returns the minor units of an amount that a person typed, in any script.

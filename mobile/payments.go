@@ -16,6 +16,14 @@ func (w *Wallet) Pay(order *Order) (string, error) {
 	return encodeResult(callSession(w, !order.order.IsCarried, func(s *wallet.Session) (client.Payment, error) { return s.Pay(order.order) }))
 }
 
+// PlanOrder returns what Pay would do with order, as the JSON of a client.Plan. It changes and sends nothing.
+func (w *Wallet) PlanOrder(order *Order) (string, error) {
+	if order == nil {
+		return "", newArgumentError(wallet.KindInvalidArgument, "order is nil")
+	}
+	return encodeResult(callSession(w, false, func(s *wallet.Session) (wallet.Plan, error) { return s.PlanOrder(order.order) }))
+}
+
 // NewRetryOrder returns the order that tries the unpaid rows of a payment again. It starts one attempt, however often it
 // is passed to Pay.
 func (w *Wallet) NewRetryOrder(idempotencyKey string) (*Order, error) {

@@ -9,12 +9,12 @@ import (
 // Invariant: an attempt keeps every row that an earlier one may have paid. An active wallet sends no Since, so it must
 // know its own payments for longer than the ledger does.
 
-// PrepareFirstAttempt completes an order that has Key, Rows from NewRows, and the caller's fields. isRepeat says that
-// the user knows a list to pay accounts of the latest one.
+// PrepareFirstAttempt completes an order that has Key, ID, Rows from NewRows, and the caller's fields. isRepeat says that
+// the user knows a list to pay accounts of earlier ones.
 func (b *Book) PrepareFirstAttempt(order *Order, isRepeat bool) {
 	order.HasOldID = parseListKey(order.Key) != nil
 	order.IsKeyNew = (order.IsKeyNew || b.AreKeysNew) && !order.HasOldID
-	order.ID, order.Since = DeriveOrderID(b.config.Key, order.Key), b.computeSince(order)
+	order.Since = b.computeSince(order)
 	order.NeedsProof = order.IsList && !isRepeat && !b.hasNewProof
 }
 
@@ -24,8 +24,8 @@ func (b *Book) PrepareLaterAttempt(order, previous *Order, isRetry bool) {
 	order.ID, order.OutcomeEnd, order.IsKeyNew = previous.ID, previous.OutcomeEnd, b.AreKeysNew
 	order.HasOldID, order.FirstDistance = previous.IsKnownToOtherWallet(), order.Number-previous.GetFirstNumber()
 	order.NeedsProof = false // The ledger judges the rows under the inherited ID.
-	if order.ID == nil {
-		order.ID = DeriveOrderID(b.config.Key, order.Key)
+	if len(order.PayoutID) == 0 {
+		order.PayoutID = previous.PayoutID // Own money must not pay the rows of a payout.
 	}
 	// A paid single payment overlaps every row of its ID.
 	order.IsList = previous.IsList || order.IsList && !slices.ContainsFunc(previous.Rows, Row.MayBePaid)
@@ -39,7 +39,7 @@ func (b *Book) PrepareLaterAttempt(order, previous *Order, isRetry bool) {
 	default:
 		order.Since = previous.Since
 	}
-	order.inheritRows(previous.Rows, isRetry)
+	order.inheritRows(order.selectBindingRows(previous.ListRowsWithSource(), isRetry), isRetry)
 	if isRetry {
 		order.overrideRefusals(previous)
 	}
@@ -95,11 +95,12 @@ func (r Row) hasUnknownConflict() bool {
 // inheritRows gives the order's rows the outcomes of the equal earlier ones, refuses those that would pay a recipient
 // again, and appends the earlier rows that must stay visible.
 func (o *Order) inheritRows(earlier []Row, isRetry bool) {
-	earlier = slices.DeleteFunc(slices.Clone(earlier), Row.isForgotten)
 	isMatched, isTaken := make([]bool, len(o.Rows)), make([]bool, len(earlier))
 	byOutput := make(map[ledger.Output][]int, len(earlier))
 	for index, row := range earlier {
-		byOutput[row.GetOutput()] = append(byOutput[row.GetOutput()], index)
+		if !o.isPaidByOtherPayout(row) {
+			byOutput[row.GetOutput()] = append(byOutput[row.GetOutput()], index)
+		}
 	}
 	matchRows := func(matches func(row, old Row) bool) {
 		for index, row := range o.Rows {
@@ -138,7 +139,7 @@ func (o *Order) refuseConflicts() {
 		if !row.IsDropped {
 			totals[row.Recipient] += row.Amount
 		}
-		if row.MayBePaid() {
+		if row.MayBePaid() && !o.isLeftToPayout(row) {
 			paidRows[o.getGroup(row)] = append(paidRows[o.getGroup(row)], row)
 			spent[row.Recipient] += row.Amount
 		}
@@ -155,7 +156,7 @@ func (o *Order) refuseConflicts() {
 		case !slices.ContainsFunc(paid, overlaps) && spent[row.Recipient]+row.Amount <= totals[row.Recipient]:
 			spent[row.Recipient] += row.Amount
 		case slices.ContainsFunc(paid, isUncertain):
-			row.Status = StatusDismissed
+			row.Dismiss()
 		default:
 			row.setOutcome(ledger.OutcomeOrderConflict)
 		}

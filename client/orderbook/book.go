@@ -12,7 +12,7 @@
 //	W3  A foreign entry stops a wallet, unless it signed the highest used number.                       settlement.go
 //	W4  A restored wallet signs far above the account's numbers, which closes those of the old one.     account.go
 //	W5  If another wallet may have paid an order, the ledger must remember that wallet's entries.       account.go
-//	W6  A wallet with unknown entries reads the account's latest list before it pays another.           list_reader.go
+//	W6  A wallet with unknown entries reads the recent ones before it pays what they may have paid.     history_reader.go
 //	W7  A later attempt sends only what is unpaid, and never passes for a whole list.                   attempt.go
 //
 // The caller stores TakeChanges before it sends or shows anything that they hold.
@@ -164,6 +164,7 @@ func (b *Book) TakeChanges() Changes {
 	b.changes = Changes{}
 	for _, order := range changes.Orders {
 		order.Status = order.summarizeRows()
+		order.markReversedRows()
 	}
 	if slices.ContainsFunc(changes.Orders, (*Order).IsFinal) {
 		b.Orders = slices.DeleteFunc(b.Orders, (*Order).IsFinal)

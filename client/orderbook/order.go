@@ -50,6 +50,10 @@ type Row struct {
 	IsDropped   bool `json:"dropped,omitempty"`
 	// IsAbandoned marks a dismissed row that a replaced wallet has not paid, and for which it has no open transaction.
 	IsAbandoned bool `json:"abandoned,omitempty"`
+	// Source is set in an inherited row: ownSource, or the ID in hexadecimal of the payout under which it got its outcome.
+	Source string `json:"source,omitempty"`
+	// IsReversed marks a dropped row whose payout has since paid its recipient again, which it does only after a reversal.
+	IsReversed bool `json:"reversed,omitempty"`
 
 	// firstPacket is the first one that may hold a new transaction for the row.
 	firstPacket uint64
@@ -71,6 +75,14 @@ func (r Row) IsProvenUnpaid() bool {
 	isRefused := r.Status == StatusRejected || r.Status == StatusCancelled
 	return isRefused && !r.MayBePaid() && !r.isForgotten() && r.Outcome != ledger.OutcomeOrderConflict
 }
+
+// MayHaveSettledDebt reports whether the row is paid, may be or become so, or was cancelled, perhaps in favour of cash.
+func (r Row) MayHaveSettledDebt() bool {
+	return r.Status == StatusCancelled || !r.IsProvenUnpaid() && !r.isForgotten() && !r.IsAbandoned && !r.IsReversed
+}
+
+// Dismiss ends a queued row that another order may have paid.
+func (r *Row) Dismiss() { r.Status, r.Source = StatusDismissed, ownSource }
 
 func (r Row) isForgotten() bool { return r.Outcome == ledger.OutcomeForgotten }
 
@@ -144,6 +156,8 @@ type Order struct {
 	FirstDistance uint64 `json:"first_distance,omitempty"`
 	// NeedsAmounts is set once an exit has failed to unpack rows of the order in ledger.PackingRecipients.
 	NeedsAmounts bool `json:"needs_amounts,omitempty"`
+	// OverridesPayout gives each part with an After ledger.OrderPart.OverridesPayout.
+	OverridesPayout bool `json:"overrides_payout,omitempty"`
 
 	// IsKeyNew marks a Key that was entered in this session, and that was random or followed Account.AreKeysNew.
 	IsKeyNew bool `json:"-"`

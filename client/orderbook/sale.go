@@ -72,6 +72,9 @@ func readSaleHeight(key string) (height uint64, isSale bool) {
 	return new(big.Int).SetBytes(id[saleHeightOffset:saleChecksumOffset]).Uint64(), true
 }
 
+// IsSaleKey reports whether key is that of a sale's payment.
+func IsSaleKey(key string) bool { return deriveSaleOrderID(key) != nil }
+
 // deriveSaleOrderID returns nil unless key is a result of GenerateSaleID, or SaleKeyPrefix and any sale's ID.
 func deriveSaleOrderID(key string) []byte {
 	saleID, hasPrefix := strings.CutPrefix(key, SaleKeyPrefix)

@@ -223,7 +223,7 @@ func (d *draft) addRow(order *Order, index int, packet uint64, maxSize int) bool
 // newPart returns a part without rows. Once a list has an outcome, no further part may pass for its beginning.
 func (o *Order) newPart(after, packet uint64) ledger.OrderPart {
 	part := ledger.OrderPart{ID: ledger.OrderID(o.ID), IsList: o.IsList, IsCancelled: o.CancelRequested, After: after}
-	part.IsContinuation = o.IsList && after == 0 && o.OutcomeEnd > 0 && o.outcomePacket <= packet
+	part.IsContinuation = o.IsList && after == 0 && o.OutcomeEnd > 0 && o.outcomePacket <= packet || after > 0 && o.OverridesPayout
 	return part
 }
 

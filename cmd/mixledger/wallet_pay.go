@@ -91,7 +91,7 @@ func newHeldError(key string) error {
 type retryFlags struct {
 	PayCancelled bool `help:"Also pay the rows that were cancelled."`
 	PayHeld      bool `help:"Also pay the rows that version 0.4.0 or earlier held, although another copy may have paid them."`
-	PayAgain     bool `help:"Also pay the unpaid rows whose account another payment has paid since."`
+	PayAgain     bool `help:"Pay although the wallet has shown that another payment, or a payout, may pay the same."`
 }
 
 func (f *retryFlags) allowRetry(order *wallet.Order) {
@@ -167,7 +167,7 @@ func (c *walletPayCommand) Run(ctx context.Context) error {
 	return c.printCode(reply.Payment.Code, reply.Payment)
 }
 
-// retryWhileReading repeats pay while the wallet, which had the reply first, reads its account or its latest list.
+// retryWhileReading repeats pay while the wallet, which had the reply first, reads its account or its recent payments.
 func (f *waitFlag) retryWhileReading(ctx context.Context, first *wallet.Reply, pay func() error) error {
 	const pollInterval = 200 * time.Millisecond
 	for deadline := time.Now().Add(f.Wait); ; {
@@ -204,19 +204,22 @@ func addOrderRemedy(order wallet.Order, err error) error {
 
 // remedies names the flag or command that answers an error.
 var remedies = map[wallet.ErrorKind]string{
-	wallet.KindRepeatedPayment: "see mixledger wallet status, and pass a new --id to pay again",
-	wallet.KindRepeatedList:    "pass --repeat if this is a new list that pays them again. If it is that list, pass its name as --id, or --continue if no name is shown",
-	wallet.KindOtherListName:   "pass that name in place of this one, without --continue",
-	wallet.KindCancelledRows:   "pass --pay-cancelled to pay what was cancelled",
-	wallet.KindPaidSince:       "delete those rows, or pass --pay-again if they are still owed",
-	wallet.KindHeldRows:        "ask the recipients, and pass --pay-held if the money has not arrived",
-	wallet.KindForgottenKey:    "if this ID is new, run mixledger wallet confirm-new-ids once, and repeat this command",
-	wallet.KindSaleClosed:      "pass it to mixledger wallet collect --further-buyer to take it",
-	wallet.KindWrongSale:       "mixledger wallet scan sends it if need be, and prints its status and receipt",
+	wallet.KindRepeatedPayment: "pass --pay-again, or a new --id, if it is still owed",
+	wallet.KindRepeatedList: "pass --repeat if this is a new list that pays them again. If it is one of those lists, pass its name as --id; " +
+		"if that has no name, --continue leaves out the rows that may be paid",
+	wallet.KindOtherListName: "pass that name in place of this one, without --continue",
+	wallet.KindCancelledRows: "pass --pay-cancelled to pay what was cancelled",
+	wallet.KindPaidSince:     "pass --pay-again if the money is still owed, and otherwise leave those rows out. To finish one of those lists, pass its name as --id",
+	wallet.KindHeldRows:      "ask the recipients, and pass --pay-held if the money has not arrived",
+	wallet.KindForgottenKey:  "if this ID is new, run mixledger wallet confirm-new-ids once, and repeat this command",
+	wallet.KindSaleClosed:    "pass it to mixledger wallet collect --further-buyer to take it",
+	wallet.KindWrongSale:     "mixledger wallet scan sends it if need be, and prints its status and receipt",
 }
 
 func addRemedy(err error) error {
-	if remedy := remedies[wallet.GetErrorKind(err)]; remedy != "" {
+	if remedy := remedies[wallet.GetErrorKind(err)]; remedy != "" && strings.Contains(err.Error(), "\n") {
+		return fmt.Errorf("%w\n%s", err, remedy)
+	} else if remedy != "" {
 		return fmt.Errorf("%w; %s", err, remedy)
 	}
 	return err
@@ -227,8 +230,8 @@ type walletPayListCommand struct {
 	ID       string `name:"id" placeholder:"NAME" help:"The list's name, such as week-7. Repeating the command with it pays only the unpaid rows, also of an edited file. Default: the file's name, for its first use."`
 	Payout   string `placeholder:"NAME" help:"Name of an approved payout. The ledger then skips accounts that anyone has paid under it."`
 	Total    string `placeholder:"'AMOUNT CODE'" help:"The total that you intend to pay, such as '225.50 USD'. Required if the file has text outside its table."`
-	Repeat   bool   `xor:"latest" help:"This is a new list, although it pays accounts of the latest list."`
-	Continue bool   `xor:"latest" help:"This is the latest list, which version 0.4.0 or earlier began and which has no name here, so pay only its unpaid rows."`
+	Repeat   bool   `xor:"latest" help:"This is a new list, although it pays accounts of recent lists."`
+	Continue bool   `xor:"latest" help:"Leave out the rows that a recent payment may have paid, and pay the rest."`
 	retryFlags
 	paymentFlags
 }
@@ -309,7 +312,7 @@ func (c *walletRetryCommand) Run(ctx context.Context) error {
 	}
 	c.allowRetry(&reply.Order)
 	reply.Order.Payout = cmp.Or(c.Payout, reply.Order.Payout)
-	return c.payOrder(ctx, reply.Order)
+	return c.retryWhileReading(ctx, reply, func() error { return c.payOrder(ctx, reply.Order) })
 }
 
 type walletBalanceCommand struct {

@@ -167,7 +167,7 @@ func TestWalletPaysAnIDAndAListOnce(t *testing.T) {
 	for range 2 {
 		shell.requireSuccess("pay-list list.csv --total 12.50XTS --id market --wait 0", `header in row 2, accounts from column A "Account"`, "12.50 XTS to 2 accounts")
 	}
-	shell.requireRefusal("pay-list list.csv --total 12.50XTS --wait 0", "latest list, market", "--repeat", "--id")
+	shell.requireRefusal("pay-list list.csv --total 12.50XTS --wait 0", "market, rows in question: 2, in all 12.50 XTS", "--repeat", "--id")
 	shell.requireRefusal("pay-list list.csv --total 12.50XTS --id second --continue --wait 0", "under the name market")
 	shell.requireSuccess("pay-list list.csv --total 12.50XTS --repeat --id second --wait 0")
 	shell.requireSuccess("cancel second --wait 0", "Not cancelled yet")
@@ -214,7 +214,7 @@ func TestWalletPaysAListOfOneRowOnce(t *testing.T) {
 	for _, flags := range []string{"", "", " --repeat"} {
 		shell.requireSuccess("pay-list list.csv --wait 0"+flags, "Payment list:", "Queued")
 	}
-	shell.requireRefusal("pay-list list.csv --id second --wait 0", "latest list, list", "--repeat")
+	shell.requireRefusal("pay-list list.csv --id second --wait 0", "list, rows in question: 1", "--repeat")
 	shell.writeFile("edited.csv", "account,amount\n"+ledger.FormatAccount(2)+",5\n")
 	shell.requireRefusal("pay-list edited.csv --id list --wait 0", "await their outcome")
 	shell.requireSuccess("pay-list list.csv --repeat --id second --wait 0", "Queued")
@@ -225,10 +225,10 @@ func TestWalletRecognisesARepeatedCommand(t *testing.T) {
 	shell.startOfflineWallet("wallet", 0)
 	command := "pay " + ledger.FormatAccount(1) + " 12.50 --wait 0"
 	shell.requireSuccess(command, "Queued")
-	shell.requireRefusal(command, "the same payment", "new --id")
-	shell.requireRefusal(command+" --carry", "the same payment")
+	shell.requireRefusal(command, "12.50 to "+ledger.FormatAccount(1), "new --id")
+	shell.requireRefusal(command+" --carry", "12.50 to "+ledger.FormatAccount(1))
 	shell.requireSuccess(command+" --id further", "Queued")
-	shell.requireRefusal(command, "the same payment", "new --id")
+	shell.requireRefusal(command, "12.50 to "+ledger.FormatAccount(1), "new --id")
 	shell.requireSuccess(command+" --id invoice-7", "Queued")
 }
 

@@ -22,6 +22,9 @@ func (queuingClient) ListCarried() []client.Carried { return nil }
 func (c queuingClient) GetHealth() client.Health {
 	return client.Health{IsReplaced: c.isReplaced != nil && c.isReplaced.Load()}
 }
+func (queuingClient) PlanOrder(client.Order, bool) (client.Plan, error) {
+	return client.Plan{StartsAttempt: true}, nil
+}
 func (queuingClient) Pay(order client.Order) (client.Payment, error) {
 	return client.Payment{Key: order.Key, Status: client.StatusQueued}, nil
 }

@@ -28,6 +28,7 @@ const (
 	KindCancelledRows   ErrorKind = "cancelled_rows"
 	KindHeldRows        ErrorKind = "held_rows"
 	KindPaidSince       ErrorKind = "paid_since"
+	KindPlanChanged     ErrorKind = "plan_changed"
 	KindForgottenKey    ErrorKind = "key_may_be_forgotten"
 	KindForgottenOldKey ErrorKind = "old_key_may_be_forgotten"
 	KindReadingHistory  ErrorKind = "reading_history"
@@ -103,6 +104,8 @@ var clientErrors = []struct {
 	{client.ErrNoReceipt, KindNoReceipt},
 	{client.ErrPaymentOpen, "payment_open"},
 	{client.ErrRepeatsLatestList, KindRepeatedList},
+	{client.ErrMayBePaid, KindPaidSince},
+	{client.ErrPlanChanged, KindPlanChanged},
 	{client.ErrNoLatestList, "no_latest_list"},
 	{client.ErrReadingHistory, KindReadingHistory},
 	{client.ErrOldKeyMayBeForgotten, KindForgottenOldKey},
@@ -140,15 +143,7 @@ func translateError(catalogue *locale.Catalogue, err error) (message string, fou
 	if other, ok := errors.AsType[*client.OtherKeyError](err); ok {
 		return catalogue.Format("error.other_list_name", QuoteText(other.Key)), true
 	}
-	switch latest, isLatest := errors.AsType[*client.LatestListError](err); {
-	case isLatest && latest.IsIncomplete:
-		return catalogue.Format("error.repeats_unread_list"), true
-	case isLatest && latest.Key == "":
-		return catalogue.Format("error.repeats_read_list", latest.RowCount), true
-	case isLatest && latest.CreatedAt.IsZero():
-		return catalogue.Format("error.repeats_named_list", latest.RowCount, latest.Key), true
-	case isLatest:
-		return catalogue.Format("error.repeats_list", latest.RowCount, QuoteText(latest.Key), FormatTime(latest.CreatedAt)), true
+	switch {
 	case errors.Is(err, client.ErrReplaced):
 		return catalogue.Format("hint.replaced"), true
 	case errors.Is(err, client.ErrUpdateNeeded):

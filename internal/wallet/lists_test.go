@@ -45,7 +45,10 @@ func TestRepeatedListAsksBeforeItPaysAnAccountThatAnotherPaymentHasPaidSince(t *
 		p.requireRefusal(corrected, KindPaidSince)
 
 		// An attempt without the row does not make the wallet forget the other payment.
-		p.payOrder(buildListOrder("list", 1, 4))
+		other := buildListOrder("list", 1, 4)
+		p.requireRefusal(other, KindRepeatedList)
+		other.IsRepeat = true
+		p.payOrder(other)
 		p.requireRefusal(corrected, KindPaidSince)
 		corrected.PaysAgain = true
 		requireNotice(t, p.payOrder(corrected), "1 of 2 rows paid now")
@@ -114,7 +117,7 @@ func TestRejectedCodeIsRetriedAsACodeOrDirectly(t *testing.T) {
 		for range 2 {
 			code := p.payOrder(order).Code
 			id := must(carrier.Carry(code)).Carried.ID
-			p.network.WaitUntil("the outcome", repeatWindow, func() bool { return must(carrier.Client.GetCarried(id)).Status.IsFinal() })
+			p.network.WaitUntil("the outcome", client.RepeatWindow, func() bool { return must(carrier.Client.GetCarried(id)).Status.IsFinal() })
 			codes[code] = must(p.Scan(must(carrier.Client.GetCarried(id)).ReceiptCode)).Payment.Rows[0].Reason == client.ReasonUnknownAccount
 		}
 		if len(codes) != 2 {
@@ -134,10 +137,10 @@ func TestCancelledRowsArePaidOnlyWhenAsked(t *testing.T) {
 				order := buildListOrder("list", 1, 2)
 				if isRestored {
 					p.restoreFromPhrase()
-					_, _ = p.tryOrder(order) // It learns of the cancellation.
+				} else {
+					p.requireRefusal(must(p.PrepareRetry("list", nil)), KindCancelledRows)
 				}
 				p.requireRefusal(order, KindCancelledRows)
-				p.requireRefusal(must(p.PrepareRetry("list", nil)), KindCancelledRows)
 
 				// A file without the cancelled rows does not make the wallet forget them.
 				p.payOrder(buildListOrder("list", 3))
@@ -163,7 +166,7 @@ func TestRetrySkipsReplacedAndRemovedRows(t *testing.T) {
 			p.requireRefusal(staleRetry, GetErrorKind(client.ErrKeyReused))
 			_, err := p.PrepareRetry("list", nil)
 			requireKind(t, err, KindNothingToRetry)
-			p.reopenAfter(2 * repeatWindow)
+			p.reopenAfter(2 * client.RepeatWindow)
 		}
 		p.expectPaid(1, 2)
 	})
@@ -203,7 +206,7 @@ func TestListIsPaidOnceWhateverItsWalletForgets(t *testing.T) {
 		mayRefuse bool
 	}{
 		"purchases": {func(p *testPayer, _ map[string][]byte) {
-			p.reopenAfter(2 * repeatWindow)
+			p.reopenAfter(2 * client.RepeatWindow)
 			p.payPurchases(3)
 		}, false},
 		"pruning": {func(p *testPayer, _ map[string][]byte) { p.pruneLists() }, true},
@@ -268,11 +271,18 @@ func TestListUnderANewNameIsRefusedUntilItsCaseIsStated(t *testing.T) {
 					p.payPurchases(3)
 					forget(p)
 					order := buildListOrder("other", 3, 2, 1)
-					p.requireRefusal(order, KindRepeatedList)
+					expectedKind := KindRepeatedList
+					if name == "key replacement" {
+						expectedKind = KindPaidSince // The new key cannot tell whether that list had this name.
+					}
+					p.requireRefusal(order, expectedKind)
 					underPayout := order
 					underPayout.Payout = "week"
-					p.requireRefusal(underPayout, KindRepeatedList)
-					order.IsRepeat, order.ContinuesLatestList = isNewList, !isNewList
+					p.requireRefusal(underPayout, expectedKind)
+					if order.IsRepeat, order.ContinuesLatestList = isNewList, !isNewList; isNewList && expectedKind == KindPaidSince {
+						p.requireRefusal(order, expectedKind)
+						order.PaysAgain = true
+					}
 					if !isNewList {
 						order.Key = p.getLatestListName(order)
 					}
@@ -360,9 +370,9 @@ func TestReplacedWalletSaysSoAndPaysNothing(t *testing.T) {
 		successor := openPayer(t, p.network, 2)
 		successor.restoreFromPhrase()
 		must(successor.executeCommand(Command{Action: ActionTakeOver}))
-		p.network.WaitUntil("the takeover", repeatWindow, func() bool { return !successor.Client.GetHealth().IsTakingOver })
+		p.network.WaitUntil("the takeover", client.RepeatWindow, func() bool { return !successor.Client.GetHealth().IsTakingOver })
 		p.payOrder(buildListOrder("late", 2))
-		p.network.WaitUntil("the final status", repeatWindow, func() bool { return must(p.Client.GetPayment("late")).Status.IsFinal() })
+		p.network.WaitUntil("the final status", client.RepeatWindow, func() bool { return must(p.Client.GetPayment("late")).Status.IsFinal() })
 		requireNotice(t, p.GetOverview().Summarize(must(p.Client.GetPayment("late"))), "Not paid here", "it never will")
 		for _, action := range []Action{ActionPay, ActionCreateSale, ActionCancel, ActionTakeOver} {
 			_, err := p.executeCommand(Command{Action: action, Key: "list", Order: buildListOrder("list", 1)})

@@ -19,9 +19,6 @@ const (
 	maxPayoutNames = 20
 )
 
-// ErrUnconfirmedRepeat is returned by PayReviewed.
-var ErrUnconfirmedRepeat = NewError(KindRepeatedPayment, "error.tick_repeat")
-
 // Order is a payment to make.
 type Order struct {
 	// Key is the idempotency key. A sale's payment ignores it and uses the sale's id, so a request is paid once.
@@ -39,23 +36,22 @@ type Order struct {
 	HasDefaultName bool `json:"default_name,omitempty"`
 	// IsKeyNew marks a key that was drawn at random for this order.
 	IsKeyNew bool `json:"new_key,omitempty"`
-	// MayBeRerun marks a single payment whose command draws a new key at each run. Pay then refuses a FindRepeat.
+	// MayBeRerun marks a single payment whose command or form draws a new key at each run.
 	MayBeRerun bool `json:"rerun,omitempty"`
-	// IsRepeat and ContinuesLatestList answer client.LatestListError.
+	// IsRepeat and ContinuesLatestList are those of client.Order, as are PaysAgain and PlanDigest.
 	IsRepeat            bool `json:"repeat,omitempty"`
 	ContinuesLatestList bool `json:"continues,omitempty"`
 	// IsRetry starts a later attempt if Key is in use. With a Revision, it does so only from that state of the payment.
 	IsRetry  bool   `json:"retry,omitempty"`
 	Revision string `json:"revision,omitempty"`
-	// PaysCancelled, PaysHeld and PaysAgain confirm the rows that RetryPlan counts.
-	PaysCancelled bool `json:"pay_cancelled,omitempty"`
-	PaysHeld      bool `json:"pay_held,omitempty"`
-	PaysAgain     bool `json:"pay_again,omitempty"`
+	// PaysCancelled and PaysHeld confirm the rows that Plan counts.
+	PaysCancelled bool   `json:"pay_cancelled,omitempty"`
+	PaysHeld      bool   `json:"pay_held,omitempty"`
+	PaysAgain     bool   `json:"pay_again,omitempty"`
+	PlanDigest    string `json:"plan,omitempty"`
 }
 
 func (o Order) isList() bool { return o.IsList || len(o.Outputs) != 1 }
-
-func (o Order) hasPayout() bool { return len(o.PayoutID) > 0 || strings.TrimSpace(o.Payout) != "" }
 
 // GetKey returns the key under which the order is paid.
 func (o Order) GetKey() string {
@@ -74,7 +70,8 @@ func (o Order) convert() client.Order {
 		order.PayoutID = client.DerivePayoutID(o.Payout)
 	}
 	order.IsList, order.IsKeyNew = o.isList(), o.IsKeyNew && o.SaleID == ""
-	order.IsRepeat, order.ContinuesLatestList = o.IsRepeat, o.ContinuesLatestList
+	order.IsRepeat, order.PaysAgain, order.ContinuesLatestList = o.IsRepeat, o.PaysAgain, o.ContinuesLatestList
+	order.MayBeRerun, order.PlanDigest = o.MayBeRerun, o.PlanDigest
 	return order
 }
 
@@ -125,30 +122,10 @@ func getOutcomeTime(payment client.Payment) time.Time {
 	return cmp.Or(payment.FinalAt, payment.CreatedAt)
 }
 
-// Pay durably queues order, or signs its code.
+// Pay executes the Plan of order, if order answers its questions. It durably queues the rows, or signs their code.
 func (s *Session) Pay(order Order) (client.Payment, error) {
 	s.orderMutex.Lock()
 	defer s.orderMutex.Unlock()
-	if order.MayBeRerun {
-		if repeat := s.FindRepeat(order); repeat != nil {
-			return client.Payment{}, NewError(KindRepeatedPayment, "error.repeated_payment", FormatTime(repeat.CreatedAt), QuoteText(repeat.Key))
-		}
-	}
-	return s.payLocked(order)
-}
-
-// PayReviewed is Pay after a review that showed the result of FindRepeat. It returns ErrUnconfirmedRepeat unless
-// confirmedKey is the key of that payment, which excludes one that was made since.
-func (s *Session) PayReviewed(order Order, confirmedKey string) (client.Payment, error) {
-	s.orderMutex.Lock()
-	defer s.orderMutex.Unlock()
-	if repeat := s.FindRepeat(order); repeat != nil && repeat.Key != confirmedKey {
-		return client.Payment{}, ErrUnconfirmedRepeat
-	}
-	return s.payLocked(order)
-}
-
-func (s *Session) payLocked(order Order) (client.Payment, error) {
 	if err := cmp.Or(getStopError(s.Client.GetHealth()), s.CheckRecipients(order)); err != nil {
 		return client.Payment{}, err
 	}
@@ -168,40 +145,40 @@ func (s *Session) payLocked(order Order) (client.Payment, error) {
 	if len(s.getLaterKeys()) > 0 {
 		defer s.loadLaterKeys()
 	}
-	switch plan := s.PlanRetry(order); {
-	case plan != nil:
-		return s.retryOrder(order, plan)
+	plan, err := s.PlanOrder(order)
+	if err == nil && !plan.NeedsReading {
+		err = plan.checkAnswers(order)
+	}
+	if err != nil {
+		return client.Payment{}, err
+	}
+	payment, err := s.executePlan(order, plan)
+	if errors.Is(err, client.ErrPlanChanged) && order.PlanDigest == "" {
+		err = client.ErrReadingHistory
+	}
+	return payment, s.explainQuestion(err, order, plan)
+}
+
+func (s *Session) executePlan(order Order, plan Plan) (client.Payment, error) {
+	converted := order.convert()
+	if plan.NeedsReading {
+		converted.PlanDigest = cmp.Or(order.PlanDigest, plan.Digest) // The reading may end before the client plans again.
+	}
+	switch {
+	case plan.IsRetry && !plan.StartsAttempt:
+		return *plan.Previous, nil
+	case plan.IsRetry:
+		payment, err := s.Client.Retry(converted)
+		if err == nil && payment.Code != "" && !order.IsCarried {
+			return s.Client.SendDirectly(payment.Key)
+		}
+		return payment, err
 	case order.IsCarried:
-		return s.Client.SignCode(order.convert(), order.SaleID)
+		return s.Client.SignCode(converted, order.SaleID)
 	case order.SaleID != "":
 		return s.paySaleDirectly(order)
 	}
-	return s.payFirstAttempt(order)
-}
-
-// payFirstAttempt queues order, or returns the payment that has its key.
-func (s *Session) payFirstAttempt(order Order) (client.Payment, error) {
-	payment, err := s.Client.Pay(order.convert())
-	if errors.Is(err, client.ErrKeyReused) && order.IsList && order.Revision == "" {
-		if earlier, _ := s.Client.GetPayment(order.Key); earlier.IsList && !CanRetry(earlier) {
-			err = client.ErrPaymentOpen
-		}
-	}
-	// A new key that continues the latest list takes its outcomes. If those leave nothing to send, the order retries them.
-	if err == nil && order.isList() && payment.Status.IsFinal() && order.IsRetry && order.Revision == "" {
-		if plan := s.PlanRetry(order); plan != nil {
-			return s.retryOrder(order, plan)
-		}
-	}
-	return payment, err
-}
-
-// FindPayment returns the payment that Pay would return for a repeat of order, or the error of client.GetPayment.
-func (s *Session) FindPayment(order Order) (client.Payment, error) {
-	if retry, found := s.findSaleRetry(order); found {
-		return retry, nil
-	}
-	return s.Client.GetPayment(order.GetKey())
+	return s.Client.Pay(converted)
 }
 
 // lacksSignal is false for a client that has stopped, whose own error names the cause.

@@ -134,7 +134,7 @@ func (p *testPayer) replaceKey() {
 
 // pruneLists makes the wallet drop every earlier payment.
 func (p *testPayer) pruneLists() {
-	p.reopenAfter(2 * repeatWindow)
+	p.reopenAfter(2 * client.RepeatWindow)
 	p.payOrder(buildListOrder("later-1", unknownAccount+2, unknownAccount+3))
 	p.payOrder(buildListOrder("later-2", unknownAccount+4, unknownAccount+5))
 }

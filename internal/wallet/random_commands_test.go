@@ -62,7 +62,7 @@ func (m *commandModel) checkOrder(order Order) {
 	credited, _, _ := m.runOrder(order) // A refusal credits nothing.
 	for _, row := range credited {
 		const proofDelay = time.Minute // between the wallet's outcome and creditedAt
-		if order.MayBeRerun && startTime.Sub(m.creditedAt[row]) < repeatWindow-proofDelay {
+		if order.MayBeRerun && startTime.Sub(m.creditedAt[row]) < client.RepeatWindow-proofDelay {
 			m.reportViolation("%v is paid twice within an hour", row)
 		}
 		key := fmt.Sprint(order.Key, " ", row.Recipient)
@@ -93,7 +93,7 @@ func (m *commandModel) runCommand() {
 	case operation < 19:
 		m.setBalance(pickElement(m.randomRun, []uint64{0, 15, 1000, 1000}))
 	default:
-		m.payer.reopenAfter(repeatWindow * 2 / 3)
+		m.payer.reopenAfter(client.RepeatWindow * 2 / 3)
 	}
 }
 

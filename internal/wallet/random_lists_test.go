@@ -237,7 +237,7 @@ func (m *listModel) runOperation() {
 		m.payer.restoreFromPhrase()
 	case operation == 20 && m.random.IntN(3) == 0:
 		m.logStep("an hour passes")
-		m.payer.reopenAfter(repeatWindow)
+		m.payer.reopenAfter(client.RepeatWindow)
 	case len(m.prepared) > 0:
 		late := pickElement(m.randomRun, m.prepared)
 		_ = m.payRound(m.rounds[slices.IndexFunc(m.rounds, func(round *listRound) bool { return round.name == late.Key })], late)

@@ -100,7 +100,7 @@ func TestRepeatWindowStartsWhenTheWalletLearnsTheOutcome(t *testing.T) {
 func TestRepeatWindowUsesNetworkTimeAfterAClockChange(t *testing.T) {
 	inprocess.Run(t, 3, func(t *testing.T, n *inprocess.Network) {
 		config := n.GetPhoneConfig(0)
-		config.WallClock = func() time.Time { return time.Now().Add(-repeatWindow) }
+		config.WallClock = func() time.Time { return time.Now().Add(-client.RepeatWindow) }
 		payer := openSession(t, config, false)
 		payUntilFinal(n, payer, buildSingleOrder("first"))
 		_, err := payer.Pay(buildSingleOrder("second"))
@@ -145,12 +145,12 @@ func TestRerunOfMoreCommandsThanTheHistoryHoldsPaysNothing(t *testing.T) {
 		for account := range uint32(5) {
 			p.payOrder(buildOrder("first", account))
 		}
-		p.reopenAfter(repeatWindow / 2)
+		p.reopenAfter(client.RepeatWindow / 2)
 		p.payPurchases(1)
 		for account := range uint32(5) {
 			p.requireRefusal(buildOrder("second", account), KindRepeatedPayment)
 		}
-		p.reopenAfter(repeatWindow)
+		p.reopenAfter(client.RepeatWindow)
 		p.payPurchases(1)
 		if shown, kept := len(p.Client.ListPayments()), len(p.Client.ListRetainedPayments()); shown != 2 || kept != 2 {
 			t.Errorf("after an hour the wallet shows %d payments and keeps %d, expected 2", shown, kept)

@@ -13,7 +13,7 @@ import (
 )
 
 // The ledger pays each row of an ID once, so a later attempt under it is the retry and the correction of a payment. This
-// file decides whether an order starts one, and what its user must agree to first.
+// file says which payments can get one.
 
 // NameListAfterFile gives a list whose user chose no name that of its file. A payout's name tells one week's file from
 // the next. Without one, an equal name proves nothing, so the order gets HasDefaultName.
@@ -54,101 +54,6 @@ func CheckForgotten(payment client.Payment) error {
 		return NewError(KindForgottenOldKey, "error.old_key_may_be_forgotten")
 	}
 	return NewError(KindForgottenKey, "error.key_may_be_forgotten")
-}
-
-// RetryPlan describes the later attempt that an order would start.
-type RetryPlan struct {
-	Earlier client.Payment
-	// Unpaid holds the order's rows that Earlier has neither paid nor dismissed. The ledger refuses those that overlap a paid one.
-	Unpaid []ledger.Output
-	// CancelledCount and HeldCount count the rows of Unpaid whose account has such a row in Earlier. A single payment
-	// counts whatever its account.
-	CancelledCount, HeldCount int
-	// PaidSince holds the accounts of Unpaid that another payment has paid since the first attempt.
-	PaidSince []string
-	// IsForgotten is set if the attempt needs client.Client.ConfirmNewKeys.
-	IsForgotten bool
-	// PayoutID is that of the attempt. An order without one keeps Earlier's, or own money would pay the payout's rows.
-	PayoutID []byte
-}
-
-// FormatPaidSince returns PaidSince as text.
-func (p *RetryPlan) FormatPaidSince() string { return strings.Join(p.PaidSince, ", ") }
-
-// PlanRetry returns nil unless order would start a later attempt.
-func (s *Session) PlanRetry(order Order) *RetryPlan {
-	if !order.IsRetry {
-		return nil
-	}
-	earlier, err := s.Client.GetPayment(order.GetKey())
-	needsSignal := !earlier.IsCarried || earlier.IsSentDirectly // The attempt would get no code.
-	if err != nil || !CanRetry(earlier) || order.IsCarried && needsSignal || order.Revision != "" && order.Revision != ComputeRevision(earlier) {
-		return nil
-	}
-	plan := &RetryPlan{Earlier: earlier, IsForgotten: GetErrorKind(CheckForgotten(earlier)) == KindForgottenKey, PayoutID: order.convert().PayoutID}
-	if len(plan.PayoutID) == 0 {
-		plan.PayoutID = earlier.PayoutID
-	}
-	paidCounts, isCancelled, wasHeld := make(map[ledger.Output]int), make(map[uint32]bool), make(map[uint32]bool)
-	for _, row := range earlier.Rows {
-		switch output := convertOutput(row.Output); {
-		case row.Status == client.StatusConfirmed || row.Status == client.StatusDismissed || IsAlreadyPaid(row):
-			paidCounts[output]++
-		case row.Status == client.StatusCancelled:
-			isCancelled[output.Recipient] = true
-		case row.Status == client.StatusHeld:
-			wasHeld[output.Recipient] = true
-		}
-	}
-	isPaidSince := make(map[uint32]bool)
-	for _, account := range s.Client.ListLaterRecipients(earlier.Key, len(plan.PayoutID) > 0) {
-		isPaidSince[account.GetIndex()] = true
-	}
-	for _, output := range order.Outputs {
-		if paidCounts[output]--; paidCounts[output] >= 0 {
-			continue
-		}
-		plan.Unpaid = append(plan.Unpaid, output)
-		if isCancelled[output.Recipient] || !earlier.IsList && len(isCancelled) > 0 {
-			plan.CancelledCount++
-		}
-		if wasHeld[output.Recipient] || !earlier.IsList && len(wasHeld) > 0 {
-			plan.HeldCount++
-		}
-		if isPaidSince[output.Recipient] {
-			plan.PaidSince = append(plan.PaidSince, ledger.FormatAccount(output.Recipient))
-		}
-	}
-	return plan
-}
-
-// retryOrder starts the attempt of plan, unless its user has yet to decide something.
-func (s *Session) retryOrder(order Order, plan *RetryPlan) (client.Payment, error) {
-	earlier, name := plan.Earlier, QuoteText(order.Key)
-	converted := order.convert()
-	converted.PayoutID = plan.PayoutID
-	switch tally := tallyRows(earlier.Rows); {
-	case order.HasDefaultName && MayHavePaid(earlier):
-		return client.Payment{}, NewError(KindNameInUse, "error.name_in_use", name, FormatTime(earlier.CreatedAt),
-			tally.paidCount+tally.alreadyPaidCount, len(earlier.Rows))
-	case earlier.IsList && !order.isList():
-		return client.Payment{}, client.ErrKeyReused
-	case order.HasRows(earlier) && len(plan.Unpaid) == 0:
-		return earlier, nil
-	case !earlier.IsList && MayHavePaid(earlier) && !order.HasRows(earlier):
-		return client.Payment{}, client.ErrKeyReused
-	case plan.CancelledCount > 0 && !order.PaysCancelled:
-		return client.Payment{}, NewError(KindCancelledRows, "error.cancelled_rows", plan.CancelledCount, name)
-	case plan.HeldCount > 0 && !order.PaysHeld:
-		return client.Payment{}, NewError(KindHeldRows, "error.held_rows", plan.HeldCount, name)
-	case len(plan.PaidSince) > 0 && !order.PaysAgain:
-		return client.Payment{}, NewError(KindPaidSince, "error.paid_since", plan.FormatPaidSince(), name)
-	}
-	payment, err := s.Client.Retry(converted)
-	if err == nil && payment.Code != "" && !order.IsCarried {
-		return s.Client.SendDirectly(payment.Key)
-	}
-	return payment, err
 }
 
 // PrepareRetry returns the order for a later attempt of the payment with key, in its present state. replacements

@@ -43,7 +43,7 @@ func TestStoredHeldRowsAreSentOnlyWhenAsked(t *testing.T) {
 		order.PaysCancelled = true
 		_, err := session.Pay(order)
 		requireKind(t, err, KindHeldRows)
-		order.PaysHeld = true
+		order.PaysHeld, order.PaysAgain = true, true // Offline, the wallet cannot read what the other phone has paid.
 		if rows := must(session.Pay(order)).Rows; len(slices.DeleteFunc(rows, func(row client.Row) bool { return row.Status.IsFinal() })) != 1 {
 			t.Errorf("the retry of %s has the rows %+v, expected one open row", key, rows)
 		}

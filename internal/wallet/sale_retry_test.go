@@ -63,7 +63,7 @@ func TestRequestThatVersion3RetriedReadsAlreadyPaid(t *testing.T) {
 		waitForOutcome(n, buyer, retry.Key)
 		buyer.Client = amendedClient{buyer.Client, order.GetKey()}
 		buyer.loadLaterKeys()
-		for _, payment := range []client.Payment{must(buyer.Pay(order)), must(buyer.FindPayment(order))} {
+		for _, payment := range []client.Payment{must(buyer.Pay(order)), *must(buyer.PlanOrder(order)).Previous} {
 			if summary := buyer.GetOverview().SummarizeRepeat(payment); summary.Label != noticeAlreadyPaid.label {
 				t.Errorf("the paid request reads %q", FormatNotice(summary.Notice))
 			}

@@ -22,7 +22,7 @@ type Client interface {
 	Pay(order client.Order) (client.Payment, error)
 	Cancel(key string) (client.Payment, error)
 	Retry(order client.Order) (client.Payment, error)
-	ListLaterRecipients(key string, isPayout bool) []client.Account
+	PlanOrder(order client.Order, isRetry bool) (client.Plan, error)
 	NewKey() string
 	ConfirmNewKeys() error
 	TakeOver() error

@@ -252,8 +252,10 @@ func (s Snapshot) describeFinalPayment(summary Summary, tally rowTally) Notice {
 	if slices.Contains(tally.reasons, client.ReasonUnknownPayout) {
 		addSentence("detail.check_payout_name", summary.PayoutName)
 	}
-	if slices.Contains(tally.reasons, client.ReasonPayoutClosed) {
+	if slices.Contains(tally.reasons, client.ReasonPayoutClosed) || slices.Contains(tally.reasons, client.ReasonNotPayer) {
 		addSentence("detail.payout_closed")
+	} else if len(summary.PayoutID) > 0 && slices.ContainsFunc(summary.Rows, IsUnpaid) {
+		addSentence("detail.payout_may_pay")
 	}
 	if summary.NeedsPayout {
 		addSentence("detail.needs_payout")

@@ -64,13 +64,13 @@ func TestFileOfOneNameIsCorrectedOrRenamed(t *testing.T) {
 		}
 		page.followLink("list?draft=", "upload.csv")
 		page.submitForm("list", map[string]string{"name": "week-2"}, nil, `class="figure">3.00 XTS`)
-		page.submitForm("confirm", nil, nil, "has 3 of these accounts", "This is that same list")
+		page.submitForm("confirm", nil, nil, "rows in question: 3, in all 3.00 XTS", "upload”: pay only")
 		page.requireSpent(n, 300)
 		page.submitForm("confirm", map[string]string{"latest": "new"}, nil)
 		page.waitForText(n, "Paid, and verified")
 
 		page.uploadList("renamed", []uint32{1, 2, 3, 4})
-		page.submitForm("confirm", map[string]string{"latest": "same"}, nil, "already have a list named “week-2”", "nothing now: 3. Rows to pay now: 1")
+		page.submitForm("confirm", map[string]string{"latest": "key:week-2"}, nil, "already have a list named “week-2”", "nothing now: 3. Rows to pay now: 1")
 		page.submitForm("confirm", nil, nil)
 		page.waitForText(n, "1 of 4 rows paid now")
 		page.requireSpent(n, 700)
@@ -82,8 +82,10 @@ func TestFileOfOneNameIsCorrectedOrRenamed(t *testing.T) {
 		page.uploadList("unknown name", []uint32{1, 2, 3, 4, 5})
 		page.submitForm("confirm", nil, nil, "continues by itself")
 		page.waitForText(n, "data-continue")
-		page.submitForm("continue", nil, nil, "This is that same list")
-		page.submitForm("confirm", map[string]string{"latest": "same"}, nil, "earlier-list-")
+		page.submitForm("continue", nil, nil, "would no longer do what you saw", "This is the list “earlier-list-")
+		answer := regexp.MustCompile(`value="(key:[^"]*)"`).FindStringSubmatch(page.body)[1]
+		page.submitForm("confirm", map[string]string{"latest": answer}, nil, "nothing now: 4. Rows to pay now: 1")
+		page.submitForm("confirm", nil, nil)
 		page.waitForText(n, "1 of 5 rows paid now")
 		page.requireSpent(n, 800)
 	})
@@ -166,6 +168,14 @@ type fixedClient struct {
 }
 
 func (c fixedClient) GetPayment(string) (client.Payment, error) { return c.payment, nil }
+
+func (c fixedClient) PlanOrder(order client.Order, _ bool) (client.Plan, error) {
+	plan := client.Plan{Previous: &c.payment, StartsAttempt: true, Outputs: order.Outputs}
+	for _, output := range order.Outputs {
+		plan.Rows = append(plan.Rows, client.Row{Output: output, Status: client.StatusQueued})
+	}
+	return plan, nil
+}
 
 func TestConfirmationOfNewKeysIsOfferedOnlyWhereItHelps(t *testing.T) {
 	for _, isKeyOld := range []bool{false, true} {

@@ -103,8 +103,9 @@ func TestRestoredWalletSaysWhyItWaits(t *testing.T) {
 		config.Credentials.Restored = true
 		page := openPage(t, config)
 		page.reviewPayment(ledger.FormatAccount(1), "1")
-		page.submitForm("confirm", nil, nil)
-		page.waitForText(n, "reads its account first")
+		page.submitForm("confirm", nil, nil, "first reads your account")
+		page.waitForText(n, "data-continue")
+		page.submitForm("continue", nil, nil)
 		page.waitForText(n, "Paid, and verified")
 	})
 }

@@ -13,7 +13,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -89,7 +88,17 @@ func (s *Server) prepareRowCorrection(request *http.Request, typed wallet.Order)
 	if err != nil {
 		return wallet.Order{}, errExpiredDraft
 	}
-	return s.prepareRetry(request, "payment", map[int]ledger.Output{index: typed.Outputs[0]})
+	order, err := s.prepareRetry(request, "payment", map[int]ledger.Output{index: typed.Outputs[0]})
+	corrected := typed.Outputs[0].Recipient
+	if err != nil {
+		return order, err
+	}
+	payment, err := s.session.Client.GetPayment(order.Key)
+	isListed := func(row client.Row) bool { return row.Recipient.GetIndex() == corrected && !row.IsDropped }
+	if err == nil && index >= 0 && index < len(payment.Rows) && !isListed(payment.Rows[index]) && slices.ContainsFunc(payment.Rows, isListed) {
+		err = newPageError("error.account_in_list", ledger.FormatAccount(corrected))
+	}
+	return order, err
 }
 
 // prepareRetry is Session.PrepareRetry for the payment that keyField names, if that is still as the form's page showed it.
@@ -141,7 +150,6 @@ func (s *Server) buildListOrder(stored draft, list *payout.List) (wallet.Order, 
 		return order, newPageError("error.no_list_name")
 	} else if order.Key == "" {
 		order.NameListAfterFile(stored.File.Name)
-		order.HasDefaultName = false
 	}
 	return s.allowListRetry(order), nil
 }
@@ -178,147 +186,4 @@ func (s *Server) readList(stored *draft) (*payout.List, error) {
 	}
 	stored.Names, stored.EditableRows = editor.collectNames(list), editor.listEditable(list)
 	return list, cmp.Or(wallet.CheckListSize(len(list.Rows)), list.ValidateWithTotal(s.session.Currency, stored.Form.Get("total")))
-}
-
-type reviewView struct {
-	Total      uint64
-	Rows       rowPage[ledger.Output] // those to pay
-	Repeat     *client.Payment
-	Retry      *wallet.RetryPlan
-	PaidCount  int  // rows that Retry skips
-	UsesPayout bool // the money is the payout's, and not this account's
-	CanBeCode  bool
-	ShowsCode  bool // the main button signs a code
-	// AccountCount counts the distinct recipients of Rows.
-	AccountCount int
-	// These select the question that answers the draft's error.
-	RepeatsLatestList, MayBeForgotten, NeedsQuery bool
-}
-
-func (s *Server) showReview(writer http.ResponseWriter, request *http.Request) {
-	stored := s.drafts.find(request)
-	order := s.resolveKey(stored.Order)
-	if len(order.Outputs) == 0 {
-		s.renderError(writer, request, errExpiredDraft)
-		return
-	}
-	view, outputs := reviewView{Repeat: s.session.FindRepeat(order), Retry: s.session.PlanRetry(order)}, order.Outputs
-	view.UsesPayout = order.Payout != "" || len(order.PayoutID) > 0
-	if view.Retry != nil {
-		outputs, view.UsesPayout = view.Retry.Unpaid, len(view.Retry.PayoutID) > 0
-	} else if payment, err := s.session.FindPayment(order); err == nil {
-		// Back after paying, and a request that is scanned again, both end here.
-		request.Form.Del("draft") // Its error is from before the payment.
-		if order.IsList && !order.HasRows(payment) {
-			request.Form.Set("draft", s.drafts.add(draft{Err: errListChanged}))
-		}
-		s.renderPayment(writer, request, payment, true)
-		return
-	}
-	view.Rows, view.PaidCount = selectRowPage(request, outputs), len(order.Outputs)-len(outputs)
-	view.CanBeCode = len(outputs) == 1 && !view.UsesPayout && !order.IsList && (!order.IsRetry || order.IsCarried)
-	view.ShowsCode = view.CanBeCode && (order.IsCarried || s.session.Settings.GetMode() == wallet.ModeCodes)
-	view.NeedsQuery = wallet.GetErrorKind(stored.Err) == wallet.KindNotSynchronized
-	view.RepeatsLatestList = errors.Is(stored.Err, client.ErrRepeatsLatestList)
-	view.MayBeForgotten = wallet.GetErrorKind(stored.Err) == wallet.KindForgottenKey || view.Retry != nil && view.Retry.IsForgotten
-	recipients := make(map[uint32]bool, len(outputs))
-	for _, output := range outputs {
-		recipients[output.Recipient] = true
-	}
-	view.Total, view.AccountCount = ledger.SumOutputs(outputs), len(recipients)
-	s.renderPage(writer, request, "review", view)
-}
-
-// reviewErrorKinds are the errors that the review answers with a question, or that pass with time.
-var reviewErrorKinds = []wallet.ErrorKind{
-	wallet.KindRepeatedPayment, wallet.KindRepeatedList, wallet.KindCancelledRows, wallet.KindHeldRows, wallet.KindPaidSince,
-	wallet.KindForgottenKey, wallet.KindReadingHistory, wallet.KindNotConnected, wallet.KindNotSynchronized,
-}
-
-func (s *Server) confirmPayment(writer http.ResponseWriter, request *http.Request) {
-	stored := s.drafts.find(request)
-	if len(stored.Order.Outputs) > 0 {
-		if err := s.session.Settings.CheckPIN(request.FormValue("pin")); err != nil {
-			s.redirectToDraft(writer, "review", stored, err)
-			return
-		}
-	}
-	request.Form.Del("pin")
-	s.payDraft(writer, stored, authorization{form: request.Form, grantedAt: time.Now()})
-}
-
-// isReadingAccount reports whether the wallet reads what a confirmed payment waits for.
-func (s *Server) isReadingAccount() bool {
-	overview := s.session.GetOverview()
-	return !overview.IsOffline && overview.DescribeStop() == "" && (overview.Health.IsReadingHistory || !overview.Balance.Known)
-}
-
-func (s *Server) showWaiting(writer http.ResponseWriter, request *http.Request) {
-	if draftID := request.FormValue("draft"); !s.pending.isValid(draftID) {
-		redirect(writer, "review", "draft", draftID)
-		return
-	}
-	s.renderPage(writer, request, "waiting", s.isReadingAccount())
-}
-
-// continuePayment repeats a confirmation that had to wait. If its authorization has ended, the user must confirm again.
-func (s *Server) continuePayment(writer http.ResponseWriter, request *http.Request) {
-	stored := s.drafts.find(request)
-	if granted, ok := s.pending.take(stored.ID); ok {
-		s.payDraft(writer, stored, granted)
-	} else {
-		redirect(writer, "review", "draft", stored.ID)
-	}
-}
-
-// payDraft pays the order of stored as the form of granted says.
-func (s *Server) payDraft(writer http.ResponseWriter, stored draft, granted authorization) {
-	order, form := s.resolveKey(stored.Order), granted.form
-	if len(order.Outputs) == 0 {
-		s.redirectToDraft(writer, "error", draft{}, errExpiredDraft)
-		return
-	}
-	isTicked := func(name string) bool { return form.Get(name) != "" }
-	order.IsCarried, order.PaysCancelled, order.PaysHeld = form.Get("method") == "code", isTicked("cancelled"), isTicked("held")
-	order.PaysAgain = isTicked("paid_since")
-	if answer := form.Get("latest"); answer != "" {
-		order.IsRepeat, order.ContinuesLatestList = answer == "new", answer == "same"
-	}
-	var err error
-	if isTicked("new_keys") {
-		err = s.session.Client.ConfirmNewKeys()
-	}
-	if existing, unknown := s.session.Client.GetPayment(order.GetKey()); unknown == nil && s.session.PlanRetry(order) == nil {
-		if !order.HasRows(existing) {
-			err = errListChanged
-		}
-	} else if err == nil {
-		_, err = s.session.PayReviewed(order, form.Get("repeat"))
-	}
-	if other, ok := errors.AsType[*client.OtherKeyError](err); ok && order.IsList {
-		stored.Order.Key, stored.Order.IsRepeat, stored.Order.ContinuesLatestList = other.Key, false, false
-		if stored.Order = s.allowListRetry(stored.Order); stored.Order.IsRetry {
-			s.redirectToDraft(writer, "review", stored, nil)
-			return
-		}
-		// The list is an earlier phone's, so another review would show the same rows.
-		order.Key, order.ContinuesLatestList = other.Key, false
-		_, err = s.session.PayReviewed(order, "")
-	}
-	if err == nil && len(stored.Names) > 0 {
-		s.names.setNames(order.GetKey(), stored.Names)
-	}
-	if kind := wallet.GetErrorKind(err); (kind == wallet.KindReadingHistory || kind == wallet.KindNotSynchronized) && s.isReadingAccount() {
-		stored.Err = nil
-		draftID := s.drafts.add(stored)
-		s.pending.store(draftID, granted)
-		redirect(writer, "waiting", "draft", draftID)
-		return
-	}
-	if err != nil && slices.Contains(reviewErrorKinds, wallet.GetErrorKind(err)) {
-		stored.Order.IsRepeat, stored.Order.ContinuesLatestList = order.IsRepeat, order.ContinuesLatestList
-		s.redirectToDraft(writer, "review", stored, err)
-		return
-	}
-	s.redirectOrFail(writer, err, "payment", "key", order.GetKey())
 }

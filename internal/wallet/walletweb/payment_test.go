@@ -15,6 +15,14 @@ type fixedPaymentClient struct {
 	payment client.Payment
 }
 
+func (c fixedPaymentClient) PlanOrder(order client.Order, isRetry bool) (client.Plan, error) {
+	plan, err := fixedClient(c).PlanOrder(order, isRetry)
+	if c.payment.Status == client.StatusHeld {
+		plan.HeldCount = 1
+	}
+	return plan, err
+}
+
 func (c fixedPaymentClient) GetPayment(string) (client.Payment, error) { return c.payment, nil }
 
 func (fixedPaymentClient) GetHealth() client.Health {
