@@ -260,7 +260,8 @@ func (c *comparison) markShown(other *orderbook.PastOrder, old orderbook.Row) {
 
 // isInHistory reports whether old, a row that was read, is one that has been compared or that the order has inherited.
 func (c *comparison) isInHistory(other *orderbook.PastOrder, old orderbook.Row) bool {
-	return c.isShown[shownRow{id: old.TransactionID, Output: old.GetOutput()}] || c.isShown[shownRow{string(other.ID), old.GetOutput(), old.Offset}]
+	return c.isShown[shownRow{id: old.TransactionID, Output: old.GetOutput()}] ||
+		other.ID != nil && c.isShown[shownRow{string(other.ID), old.GetOutput(), old.Offset}]
 }
 
 func (p *EarlierPayment) addRow(row orderbook.Row) {

@@ -416,3 +416,11 @@ func TestOwnListGetsNoSecondName(t *testing.T) {
 		p.expectPaid(1, 2, 3, 4, 5)
 	})
 }
+
+func TestRejectedRowOfAPayoutWarnsAgainstCash(t *testing.T) {
+	for _, reason := range []client.Reason{client.ReasonNotPayer, client.ReasonPayoutClosed, client.ReasonRecipientFrozen} {
+		row := client.Row{Status: client.StatusRejected, Reason: reason}
+		payment := client.Payment{Status: row.Status, Rows: []client.Row{row}, PayoutID: client.DerivePayoutID("week")}
+		requireNotice(t, Snapshot{}.Summarize(payment), "pay no cash")
+	}
+}

@@ -176,6 +176,10 @@ Each file records one fault: how it showed, its cause, and the fix with its test
 
 ## Lists, retries and corrections
 
+- [A renamed list, a restored phone or an upgrade paid a debt twice](repeat-check-by-name.md)
+- [The review promised what the payment did not do](review-differs-from-payment.md)
+- [One ID crashed the wallet, which never opened again](order-id-zero.md)
+- [A paid ID was said to have moved no money](pruned-conflict-called-unpaid.md)
 - ["Already paid" stood beside an amount that was not paid](already-paid-amount.md)
 - [A corrected row was paid twice, or from the wrong money](corrected-row-paid-twice.md)
 - [A correction paid an account of a pruned list without a warning](correction-after-pruning.md)
@@ -191,6 +195,7 @@ Each file records one fault: how it showed, its cause, and the fix with its test
 
 ## A payout's rows and a wallet's own money
 
+- [The wallet judged a payout's row from its own history](payout-row-judged-by-history.md)
 - [A payout repeats own money that was paid after its check](own-money-after-payout-check.md)
 - [An ID that had paid own money was paid again under a payout](payout-after-own-money.md)
 - [The code of a payout's correction repeats own money](payout-code-on-stale-copy.md)

@@ -35,8 +35,8 @@ func (n *Network) ReplaceKey(account uint32, seed [32]byte) {
 }
 
 // ApprovePayout funds a payout that account pays, and returns once that has executed.
-func (n *Network) ApprovePayout(id ledger.PayoutID, account uint32, rows []ledger.Output) {
-	revision := &ledger.Revision{Digest: chain.ComputeHash("test payout", id[:]), TransactionCount: 1}
+func (n *Network) ApprovePayout(id ledger.PayoutID, account uint32, rows []ledger.Output, repeats ...ledger.PayoutID) {
+	revision := &ledger.Revision{Digest: chain.ComputeHash("test payout", id[:]), TransactionCount: 1, Repeats: repeats}
 	n.executeOffice(ledger.UnsignedTransaction{Kind: ledger.KindFundPayout, Payout: id, Payers: []uint32{account}, Outputs: rows, Revision: revision})
 	time.Sleep(SlotLength)
 }

@@ -22,7 +22,7 @@ func (e *executor) executeOrders() {
 		isForgotten := e.contents.HasSince && e.contents.Since < edit.horizon.start && !slices.Contains(matches.wholeLists, part.ID)
 		listedPayouts := e.editor.FindListedPayouts(edit.account, e.contents.Outputs[first:][:part.RowCount])
 		if e.contents.Kind == ledger.KindPayment && !part.OverridesPayout() {
-			listedPayouts = append(listedPayouts, e.editor.FindFundedPayouts(edit.account, e.contents.Outputs[first:][:part.RowCount])...)
+			listedPayouts = append(listedPayouts, e.editor.FindFundedPayouts(edit.account, e.contents.Outputs[first:][:part.RowCount], part.IsList)...)
 		}
 		e.recordedRows = e.recordedRows[:0]
 		for _, row := range matches.rows[first:][:part.RowCount] {

@@ -213,6 +213,9 @@ func TestOwnMoneyPaysARowOfAnOpenPayoutOnlyWithAnOverride(t *testing.T) {
 	override.Orders[0].IsContinuation = true
 	f.requireOrder(override, paidNow)
 	f.requireOrder(newSingle(3, 1, 11), paidNow)
+	f.requireOrder(newList(5, 2, 20).withPayout("week"), paidNow)
+	f.requireOrder(newList(6, 2, 20), needsPayout)
+	f.requireOrder(newSingle(7, 2, 20), paidNow)
 	f.commitBlock(f.signUnsigned(ledger.UnsignedTransaction{Kind: ledger.KindClosePayout, Payout: ledger.DerivePayoutID("week")}))
 	f.requireOrder(newSingle(4, 1, 10), paidNow)
 }

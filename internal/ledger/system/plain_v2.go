@@ -54,12 +54,15 @@ func (e *Editor) FindListedPayouts(payer uint32, rows []ledger.Output) []*Payout
 	return e.selectOpenPayouts(e.next.getPayerEntry(payer).ids, rows)
 }
 
-// FindFundedPayouts is FindListedPayouts for the funded payouts, from format 6 on, and also for a single row.
-func (e *Editor) FindFundedPayouts(payer uint32, rows []ledger.Output) []*Payout {
+// FindFundedPayouts is FindListedPayouts for the funded payouts, from format 6 on. Unless isList is set, rows is a single
+// payment. That may be a purchase, so only an unpaid row of a payout counts for it.
+func (e *Editor) FindFundedPayouts(payer uint32, rows []ledger.Output, isList bool) []*Payout {
 	if e.protocol.Format < chain.Format6 {
 		return nil
 	}
-	return e.selectOpenPayouts(e.next.getPayerEntry(payer).fundedIDs, rows)
+	return slices.DeleteFunc(e.selectOpenPayouts(e.next.getPayerEntry(payer).fundedIDs, rows), func(payout *Payout) bool {
+		return !isList && payout.GetRow(rows[0].Recipient).Paid
+	})
 }
 
 // selectOpenPayouts returns the open payouts with ids that have one of rows.

@@ -1,0 +1,12 @@
+# A renamed list, a restored phone or an upgrade paid a debt twice
+
+**Found by** language-model testers on real processes, and by a language model that read the code.
+
+**How it showed.** A file was paid again under a new name once another list had followed it. A restored wallet offered another list's name, repeated a payment without an ID, and paid a row that had been paid separately.
+After `confirm-new-ids` an old ID paid again. After the upgrade from 0.4.0, a retry passed for a whole list or for the latest one, and a cancelled retry or another phone's was paid.
+
+**Cause.** Only one "latest list" was compared, and the wallet guessed which that was. Other payments were compared only while the history displayed them.
+
+**Fix.** [Each row is compared by recipient](../ask-by-recipient.md) with the last 35 days, from any wallet or release. It needs no new conversion, so it also protects wallets that 0.5.0 has converted. That entry has the options and the cost.
+
+**Tests.** client/earlier_test.go, and `TestKeyThatMayBeForgottenIsRefusedUntilTheUserConfirms`.
