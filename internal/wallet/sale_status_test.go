@@ -60,8 +60,8 @@ func TestPaidCodeOfAReplacedKeyIsConfirmedByTheSellersHistory(t *testing.T) {
 		s.Require(s.buyer.Close())
 		s.ReplaceKey(0, config.Credentials.AccountSeed)
 		successor := openSession(s.t, config, false)
-		s.Require(successor.Client.ConfirmNewKeys())
 		for number := range 35 { // The exits then look for the code neither in memory nor in blocks.
+			must(successor.Pay(Order{Key: fmt.Sprint(number), Outputs: []ledger.Output{{Recipient: 2, Amount: 1}}, IsKeyNew: true}))
 			payDirectly(s.Network, successor, fmt.Sprint(number), ledger.Output{Recipient: 2, Amount: 1})
 		}
 		must(s.seller.Collect(sale.ID, code))

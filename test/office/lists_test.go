@@ -56,8 +56,7 @@ func TestEndToEndPageCorrectsEachRowOnce(t *testing.T) {
 	p.typeText("name", "week-2")
 	p.waitForText("list-form", "Name of this list")
 	p.tapTwice("#next")
-	p.tapTwice("#confirm")
-	p.waitForText("latest-list", "This is a new list", "has 2 of these accounts")
+	p.waitForText("latest-list", "This is a new list", "rows in question: 2")
 	p.tapOnce("#new-list")
 	p.tapTwice("#confirm")
 	p.waitForText("second-week", "Partly paid")
@@ -78,12 +77,12 @@ func TestEndToEndBackShowsNoErrorAboveAPaidPayment(t *testing.T) {
 	p.findCentre("#confirm")
 	m.runCommand("wallet pay %s 5 --wallet payer", shop)
 	p.tapOnce("#confirm")
-	p.waitForText("repeat-refused", "tick the box first")
+	p.waitForText("repeat-refused", "no longer do what you saw", "the same payment before")
 	p.tapOnce(".check")
 	p.tapOnce("#confirm")
 	p.waitForText("repeat-paid", "Paid, and verified by proof")
 	p.goBack()
-	if text := p.waitForText("repeat-back", "already made this payment"); strings.Contains(text, "tick the box") {
+	if text := p.waitForText("repeat-back", "already made this payment"); strings.Contains(text, "Nothing was paid") {
 		t.Errorf("the page says that nothing was paid:\n%s", text)
 	}
 }

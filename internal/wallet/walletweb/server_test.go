@@ -75,7 +75,7 @@ func TestRepeatedFormPaysOnceAndARepeatNeedsATick(t *testing.T) {
 	page.submitForm("pay", map[string]string{"recipient": ledger.FormatAccount(1), "amount": "12.50"}, nil, "started this payment before")
 	page.requirePaymentCount(1)
 
-	page.reviewPayment(ledger.FormatAccount(1), "12.5", "may be for the same thing")
+	page.reviewPayment(ledger.FormatAccount(1), "12.5", "the same payment before")
 	page.submitForm("confirm", nil, nil, "nothing was paid")
 	page.requirePaymentCount(1)
 	page.submitForm("confirm", page.tickRepeat(), nil, "Waiting")
@@ -87,9 +87,9 @@ func TestTickConfirmsOnlyThePaymentThatItsReviewShowed(t *testing.T) {
 	page := openPage(t, buildOfflineConfig())
 	page.reviewPayment(ledger.FormatAccount(1), "12.50")
 	page.submitForm("confirm", nil, nil)
-	page.reviewPayment(ledger.FormatAccount(1), "12.50", "may be for the same thing")
+	page.reviewPayment(ledger.FormatAccount(1), "12.50", "the same payment before")
 	staleReview := page.body
-	page.reviewPayment(ledger.FormatAccount(1), "12.50", "may be for the same thing")
+	page.reviewPayment(ledger.FormatAccount(1), "12.50", "the same payment before")
 	page.submitForm("confirm", page.tickRepeat(), nil)
 	page.requirePaymentCount(2)
 
