@@ -1,10 +1,14 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/bilvana/mixledger/internal/lab/knownissue"
+	"github.com/bilvana/mixledger/internal/ledger"
 )
 
 // newEnrolledPhone returns a phone of account 0 that has finished its enrolment with seed, and has never connected.
@@ -91,5 +95,95 @@ func TestRequestedTakeoverOutlastsARestartAndAnOutage(t *testing.T) {
 		phone.config.Offline = false
 		phone.start()
 		n.WaitUntil("the takeover", 6*slotLength, func() bool { return !phone.GetHealth().IsTakingOver })
+	})
+}
+
+// openRunningCopies returns two wallets of account 0 that both have a new proof, and as many open codes as codeCounts says.
+func (n *testNetwork) openRunningCopies(codeCounts [2]int) (first, second *testPhone) {
+	first, second = n.connectPhone(0, lossless).queryBalance(), n.connectPhone(0, lossless).queryBalance()
+	time.Sleep(3 * slotLength)
+	first.signUncarriedCodes(codeCounts[0])
+	second.signUncarriedCodes(codeCounts[1])
+	return first, second
+}
+
+func (p *testPhone) payNewList(key string, rowCount int) {
+	p.n.t.Helper()
+	_, err := p.Pay(Order{Key: key, Outputs: buildList(rowCount, 1), IsKeyNew: true, IsRepeat: true})
+	p.n.Require(err)
+}
+
+func TestRunningCopyDoesNotPayAListAgainUnderAnotherKey(t *testing.T) {
+	for _, codeCounts := range [][2]int{{0, 0}, {1, 0}, {5, 0}, {0, 1}, {1, 3}} {
+		for _, rowCount := range []int{2, 250} {
+			t.Run(fmt.Sprint(codeCounts, rowCount), func(t *testing.T) {
+				runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+					first, second := n.openRunningCopies(codeCounts)
+					first.payNewList("first", rowCount)
+					first.waitForStatus("first", StatusConfirmed, recoveryTimeout)
+					second.payNewList("second", rowCount)
+					second.waitUntilReplaced()
+					if n.expectSpentFinally(uint64(rowCount)); first.queryBalance().GetHealth().IsReplaced {
+						n.t.Error("the copy that has paid is replaced")
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestListThatALaterPaymentOvertakesIsPaidOnce(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone := n.connectPhone(0, lossless).queryBalance()
+		n.Update(func() { n.Validators[0].IsCensoring = true })
+		phone.payNewList("list", 2)
+		phone.waitForStatus("list", StatusSent, settleTimeout)
+		phone.signCode("code", newOutput(9, 5), "")
+		code := phone.listSigned()[1]
+		n.Require(phone.Close())
+		time.Sleep(2 * slotLength)
+		n.Update(func() { n.Validators[0].IsCensoring = false })
+		n.execute(code)
+		phone.start().waitForStatus("list", StatusConfirmed, recoveryTimeout)
+		if n.expectSpentFinally(7); len(n.ListExecuted(0)) != 3 {
+			n.t.Errorf("%d transactions have executed, expected the code and two of the list", len(n.ListExecuted(0)))
+		}
+	})
+}
+
+func TestKnownIssueStaleCopyWithAnOpenCodeRepeatsASinglePayment(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		first, second := n.openRunningCopies([2]int{0, 1})
+		first.payWithNewKey("first", newOutput(2, 30))
+		first.waitForStatus("first", StatusConfirmed, recoveryTimeout)
+		second.payWithNewKey("second", newOutput(2, 30))
+		time.Sleep(recoveryTimeout)
+		var violation error
+		if second.hasStatus("second", StatusConfirmed) {
+			violation = errors.New("the stale copy has paid again")
+		}
+		knownissue.ExpectFailure(n.t, violation)
+	})
+}
+
+// The lost phone's code has the higher of two random takeover numbers.
+func TestKnownIssueCodeOfAnEarlierRestoreStopsTheLaterOne(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		lost, current := n.restoreOffline(), n.restoreOffline()
+		carrier := n.connectPhone(1, lossless)
+		for lost.wallet.book.TakeoverSequence <= current.wallet.book.TakeoverSequence+ledger.WindowSize {
+			lost, current = n.restoreOffline(), n.restoreOffline()
+			lost.carryQuery(carrier, lost.SignBalanceCode)
+			current.carryQuery(carrier, current.SignBalanceCode)
+		}
+		lost.signCode("code", newOutput(1, 5), "")
+		current.buy(carrier)
+		n.execute(lost.listSigned()...)
+		current.carryQuery(carrier, current.SignBalanceCode)
+		var violation error
+		if current.GetHealth().IsReplaced {
+			violation = errors.New("the lost phone's code has stopped the wallet that took the account over")
+		}
+		knownissue.ExpectFailure(n.t, violation)
 	})
 }

@@ -446,7 +446,8 @@ func TestListOfMoreTransactionsThanTheLimitNeverPauses(t *testing.T) {
 		}
 		phone.signCode("uncarried", newOutput(1, 9), "")
 		phone.pay("list", list...)
-		time.Sleep((packetCount + 2) * slotLength)
+		phone.waitForStatus("list", StatusSent, 4*slotLength) // The open code makes it wait for a proof.
+		time.Sleep((packetCount + 1) * slotLength)
 		if phone.waitForStatus("list", StatusRejected, 0); len(n.ListExecuted(0)) <= ledger.WindowSize {
 			n.t.Errorf("the list took %d transactions, expected about %d", len(n.ListExecuted(0)), packetCount)
 		}

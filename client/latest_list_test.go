@@ -330,20 +330,6 @@ func TestStaleCopyStopsBeforeItSignsAList(t *testing.T) {
 	}
 }
 
-// Two copies that both have a new proof can each pay one file under a key of their own. The second then stops.
-func TestLimitRunningCopiesPayOneListUnderTwoKeys(t *testing.T) {
-	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-		first, second := n.connectPhone(0, lossless).queryBalance(), n.connectPhone(0, lossless).queryBalance()
-		time.Sleep(2 * slotLength)
-		first.signUncarriedCodes(1)
-		first.payList("first")
-		first.waitForStatus("first", StatusConfirmed, settleTimeout)
-		second.payList("second")
-		second.waitUntilReplaced()
-		n.expectSpentFinally(400)
-	})
-}
-
 func TestOwnPaymentsDoNotStarveAList(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		const paymentCount = 30

@@ -71,6 +71,7 @@ type requestBuilder struct {
 
 func (b *requestBuilder) buildRequest() (request []byte) {
 	packet := b.packets.last
+	defer b.book.FinishPacket(packet)
 	header, _ := b.link.GetLatestHeader()
 	b.blockClock.addAnchor(clockAnchor{header.Height, header.Slot})
 	if gap := b.outage.takeScheduledGap(); !b.outage.takeOnlineProof() {

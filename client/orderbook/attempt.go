@@ -16,6 +16,27 @@ func (b *Book) PrepareFirstAttempt(order *Order, isRepeat bool) {
 	order.IsKeyNew = (order.IsKeyNew || b.AreKeysNew) && !order.HasOldID
 	order.Since = b.computeSince(order)
 	order.NeedsProof = order.IsList && !isRepeat && !b.hasNewProof
+	if order.IsList && !order.NeedsProof && len(order.PayoutID) == 0 && b.endsWithCode {
+		order.NeedsProof, order.proofPacket = true, noPacket
+	}
+}
+
+// FinishPacket follows the building of packet. Only later packets ask for the proof that a new order needs, so none
+// depends on whether a reply preceded the order.
+func (b *Book) FinishPacket(packet uint64) {
+	for _, order := range b.Orders {
+		if order.proofPacket == noPacket {
+			order.proofPacket = packet + 1
+		}
+	}
+}
+
+// hasSequenceGap reports whether an open code has the account's next sequence number. A list would then not compete for
+// that number with the list of another copy.
+func (b *Book) hasSequenceGap() bool {
+	return slices.ContainsFunc(b.Transactions, func(transaction *Transaction) bool {
+		return transaction.Sequence >= b.BaseSequenceEnd && !b.IsSending(transaction.Sequence)
+	})
 }
 
 // PrepareLaterAttempt is PrepareFirstAttempt for an order that succeeds previous, which has no pending row. Unless

@@ -62,6 +62,8 @@ type Book struct {
 	state   outbox.Lagged[signingState]
 	// hasNewProof is set once Base has reached a proof of this session.
 	hasNewProof bool
+	// endsWithCode is set if hasSequenceGap may hold. No reply changes it.
+	endsWithCode bool
 	// enteredTotal sums the own money of this session's orders. The balance funds them while it is at most fundedTotal.
 	enteredTotal, fundedTotal uint64
 }
@@ -91,6 +93,7 @@ func (b *Book) Load(account Account, orders []*Order, transactions []*Transactio
 	for _, transaction := range transactions {
 		b.resumeTransaction(transaction)
 	}
+	b.endsWithCode = b.hasSequenceGap()
 	b.state.Set(b.getSigningState(), 0)
 	return nil
 }

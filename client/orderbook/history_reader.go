@@ -84,7 +84,7 @@ func (b *Book) readEntry(index uint64, entry *ledger.SentEntry, outcomes []ledge
 		for offset, output := range contents.Outputs[first:][:part.RowCount] {
 			row := Row{Recipient: output.Recipient, Amount: output.Amount, Offset: part.GetOffset(offset)}
 			row.TransactionID, row.OutputIndex = entry.ID.String(), first+offset
-			if row.setOutcome(outcomes[first+offset]); !row.isForgotten() {
+			if row.setOutcome(outcomes[first+offset]); !row.isForgotten() && row.Outcome != ledger.OutcomeStaleCheck { // Neither has a record.
 				order.Rows = append(order.Rows, row)
 			}
 		}

@@ -165,6 +165,8 @@ type Order struct {
 	IsOverdue bool `json:"-"`
 	// isLoaded marks an order of an earlier session.
 	isLoaded bool
+	// proofPacket is the first packet whose reply may end NeedsProof, or noPacket until Book.FinishPacket.
+	proofPacket uint64
 	// firstPacket is the first one that may hold a new transaction for the order, and outcomePacket the first that may
 	// show that the order has an outcome.
 	firstPacket, outcomePacket uint64

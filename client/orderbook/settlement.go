@@ -73,6 +73,9 @@ func (b *Book) ApplyProof(proof Proof) Result {
 	if result.IsComplete && b.Base.Count >= b.ProvenCount {
 		b.finishWaiting(&proof)
 	}
+	if proof.Packet == 0 {
+		b.endsWithCode = b.hasSequenceGap()
+	}
 	b.finishTakeover()
 	b.reviewForgotten(proof.Packet)
 	if b.IsReplaced {
@@ -106,7 +109,7 @@ func (b *Book) abandonQueued() {
 func (b *Book) finishWaiting(proof *Proof) {
 	b.hasNewProof = b.hasNewProof || proof.IsNew
 	for _, order := range b.Orders {
-		if order.NeedsProof && (proof.IsNew || order.Number < proof.PrecedingOrderEnd) {
+		if order.NeedsProof && (proof.Packet == 0 || proof.Packet >= order.proofPacket) && (proof.IsNew || order.Number < proof.PrecedingOrderEnd) {
 			b.MarkChanged(order)
 			order.NeedsProof, order.firstPacket = false, addReplyLag(proof.Packet)
 		}

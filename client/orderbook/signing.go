@@ -55,7 +55,7 @@ func (b *Book) awaitsProof(order *Order, state signingState) bool {
 func (b *Book) NeedsHistory() bool {
 	state := b.getSigningState()
 	return !b.IsReplaced && slices.ContainsFunc(b.Orders, func(order *Order) bool {
-		return b.isDue(order) && (b.awaitsProof(order, state) && order.HasRow(StatusQueued) ||
+		return b.isDue(order) && order.proofPacket != noPacket && (b.awaitsProof(order, state) && order.HasRow(StatusQueued) ||
 			state.hasOldTransaction && slices.ContainsFunc(b.ListTransactions(order), (*Transaction).isOld))
 	})
 }
@@ -265,6 +265,7 @@ func (b *Book) EncodeCancelCode(order *Order) string {
 func (b *Book) addTransaction(planned *draft) *Transaction {
 	transaction := &Transaction{Sequence: planned.contents.Sequence, Spans: planned.spans, Packing: planned.packing}
 	b.Transactions, b.NextSequence = append(b.Transactions, transaction), transaction.Sequence+1
+	b.endsWithCode = !b.IsSending(transaction.Sequence)
 	b.signTransaction(transaction, &planned.contents)
 	return transaction
 }

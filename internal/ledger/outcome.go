@@ -64,7 +64,8 @@ const (
 	// OutcomeRejectedBefore means that an earlier transaction had this row of the part rejected.
 	OutcomeRejectedBefore
 	// OutcomeStaleCheck, in formats 3 and 4, refuses every row of a transaction that fails its Check, or that lacks the
-	// OrderID under which one of its parts has executed. It leaves no record.
+	// OrderID under which one of its parts has executed. From format 6 on it refuses every row of one that begins a list
+	// of own money below a used sequence number. It leaves no record.
 	OutcomeStaleCheck
 	// OutcomeOrderConflict refuses a row whose order has paid another amount or recipient. It leaves no record.
 	OutcomeOrderConflict

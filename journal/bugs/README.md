@@ -154,6 +154,7 @@ Each file records one fault: how it showed, its cause, and the fix with its test
 
 - [Two copies of a wallet paid twice](copies-pay-twice.md)
 - [An early backup kept paying, two copies both stopped, and a takeover was lost or invented](which-copy-continues.md)
+- [A running copy paid a list again under another name](stale-copy-pays-a-list.md)
 - [One key was paid twice by a restored wallet](key-paid-again.md)
 - [A wallet without a copy held a payment](held-without-copy.md)
 - [The payments of other copies were listed wrongly](other-payments.md)

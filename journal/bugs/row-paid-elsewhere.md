@@ -13,5 +13,5 @@ It counts from the first attempt, because a file without the row may have been p
 
 ## Two running copies, one list, two names
 
-This stays a limit, with `TestLimitRunningCopiesPayOneListUnderTwoKeys`. A new proof before each list would cost it two slots, and both copies could still sign in the same slot. The ledger could refuse
+This stayed a limit until [format 6](stale-copy-pays-a-list.md). A new proof before each list would cost it two slots, and both copies could still sign in the same slot. The ledger could refuse
 a list whose signer had not seen the account's last entry, but that refuses every list beside a carried code, and shows what the signer knew. Nobody but the user knows that two names mean one list.

@@ -16,7 +16,10 @@ import (
 // executeOrders gives each row of the current transaction its outcome, and records it.
 func (e *executor) executeOrders() {
 	edit, matches := e.editOrders(), &e.matches
-	e.loadMatches(edit)
+	if e.loadMatches(edit); e.startsListOutOfOrder() {
+		e.outcomes = append(e.outcomes, slices.Repeat([]ledger.Outcome{ledger.OutcomeStaleCheck}, len(e.contents.Outputs))...)
+		return
+	}
 	for index := range e.contents.Orders {
 		part, first := &e.contents.Orders[index], len(e.outcomes)
 		isForgotten := e.contents.HasSince && e.contents.Since < edit.horizon.start && !slices.Contains(matches.wholeLists, part.ID)
@@ -53,12 +56,32 @@ func (e *executor) executeOrders() {
 			}
 		}
 		if len(e.recordedRows) > 0 {
-			startsList := part.IsList && part.After == 0 && !part.IsContinuation && !slices.Contains(matches.recordedIDs, part.ID)
+			startsList := e.startsList(part)
 			matches.noteEntry(part.ID, startsList)
 			e.entryBody = appendOrderBody(e.entryBody[:0], startsList, e.recordedRows)
 			e.addEntry(edit, part.ID, e.entryBody)
 		}
 	}
+}
+
+// startsList reports whether part is the first of its list to get a record.
+func (e *executor) startsList(part *ledger.OrderPart) bool {
+	return part.IsList && part.After == 0 && !part.IsContinuation && !slices.Contains(e.matches.recordedIDs, part.ID)
+}
+
+// startsListOutOfOrder reports whether the current transaction begins a list of own money after a higher sequence number
+// has executed. Its signer may be a stale copy, which has taken the number of another copy's open code.
+func (e *executor) startsListOutOfOrder() bool {
+	contents := &e.contents
+	if e.summary.Format < chain.Format6 || contents.Kind != ledger.KindPayment {
+		return false
+	}
+	for index := range contents.Orders {
+		if part := &contents.Orders[index]; !part.IsCancelled && e.startsList(part) {
+			return contents.Sequence < e.peekAccount(contents.Account).Sequences.GetUsedEnd()
+		}
+	}
+	return false
 }
 
 // recordOutcome adds row to recordedRows. What a payout has already paid the recipient counts as paid under the row's ID.

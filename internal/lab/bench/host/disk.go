@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"sync"
 	"time"
 
@@ -157,6 +158,9 @@ func (l *Ledger) appendBlock(block store.Record, proposedMs int64) error {
 	l.Blocks = append(l.Blocks, record.Block{Height: block.Height, ProposedMs: proposedMs, BodyBytes: len(block.Body), TransactionCount: len(executed)})
 	for _, transaction := range executed {
 		if transaction.Kind != ledger.KindPayment && transaction.Kind != ledger.KindPayout {
+			continue
+		}
+		if slices.Contains(transaction.Outcomes, ledger.OutcomeStaleCheck) { // Like a cancel, it only uses up its number.
 			continue
 		}
 		outputs := make([]record.Output, len(transaction.Outputs))
