@@ -98,6 +98,7 @@ func (c *mutateCommand) runMutant(ctx context.Context, m mutation, executablePat
 			"--count", strconv.FormatUint(batch.count, 10), "--forks-only="+strconv.FormatBool(c.ForksOnly),
 			"--stalls-only="+strconv.FormatBool(c.StallsOnly),
 			"--blackouts="+strconv.FormatBool(c.Blackouts || strings.HasPrefix(m.name, blackoutMutationPrefix)),
+			"--departures="+strconv.FormatBool(c.Departures || strings.HasPrefix(m.name, departureMutationPrefix)),
 			"--wipes-after-restart="+strconv.FormatBool(c.WipesAfterRestart || m.name == horizonsMutationName)).Output()
 		if detection = c.findDetection(m, report); detection != nil || ctx.Err() != nil {
 			break

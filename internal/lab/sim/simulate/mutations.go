@@ -20,6 +20,9 @@ const horizonsMutationName = "restart releases without horizons"
 // blackoutMutationPrefix starts the names of the mutations that run with sim.Options.Blackouts.
 const blackoutMutationPrefix = "blackout: "
 
+// departureMutationPrefix starts the names of those that run with sim.Options.Departures.
+const departureMutationPrefix = "departure: "
+
 var mutations = []mutation{
 	{"no lock", sim.ViolationFork, []sourceEdit{
 		{"internal/consensus/tendermint/rules.go", "received.valid && lockPermits", "received.valid && (lockPermits || true)"},
@@ -50,16 +53,16 @@ var mutations = []mutation{
 	{"withdrawal has no effect", sim.ViolationProposal, []sourceEdit{
 		{"internal/chain/motion.go", "g.Proposals[index].Approvers.Clear(motion.Validator)", ""},
 	}},
-	{"change is not checked when it applies", sim.ViolationLiveness, []sourceEdit{
+	{departureMutationPrefix + "change is not checked when it applies", sim.ViolationLiveness, []sourceEdit{
 		{"internal/chain/continuity.go", "!next.IsQuorum(stake)", "false"},
 	}},
-	{"voters trust the proposer's checks of a change", sim.ViolationLiveness, []sourceEdit{
+	{departureMutationPrefix + "voters trust the proposer's checks of a change", sim.ViolationLiveness, []sourceEdit{
 		{"internal/consensus/replica/height.go", "h.guard.acceptsChange(streamed.Actions.Change)", "true"},
 	}},
-	{"newcomer without a signing state counts as a voter", sim.ViolationLiveness, []sourceEdit{
+	{departureMutationPrefix + "newcomer without a signing state counts as a voter", sim.ViolationLiveness, []sourceEdit{
 		{"internal/chain/continuity.go", "responders.Subtract(presence.Stale)", "responders"},
 	}},
-	{"growth needs no trusted third", sim.ViolationLiveness, []sourceEdit{
+	{departureMutationPrefix + "growth needs no trusted third", sim.ViolationLiveness, []sourceEdit{
 		{"internal/chain/continuity.go", "!next.IncludesHonest(stake) &&", "false &&"},
 	}},
 	{"no stale-disk guard", sim.ViolationFork, []sourceEdit{
