@@ -9,6 +9,14 @@ import (
 // A proposal can wait for days, and a halted chain cannot undo it. So each validator compares the resulting roster with
 // the members that run when it votes for the change. Its view is its own, so this is no rule of a block's validity.
 
+// Availability is one validator's view of the current members.
+type Availability struct {
+	// Voters holds the members that it reaches and that can vote.
+	Voters Bitmap
+	// Standby holds those that are not live only because nearer members of their layer suffice.
+	Standby Bitmap
+}
+
 // Presence is what the members of Roster.ListNewcomers have answered at their addresses. It holds IDs of the later roster.
 type Presence struct {
 	Responders Bitmap
@@ -28,12 +36,11 @@ func (r *Roster) ListNewcomers(next *Roster) (newcomers Bitmap) {
 	return newcomers
 }
 
-// CheckContinuity returns an error if blocks or payments would stop under the roster next. voters holds the current members
-// that this validator reaches and that can vote.
-func (d *Directory) CheckContinuity(next *Roster, voters Bitmap, presence Presence) error {
+// CheckContinuity returns an error if blocks or payments would stop under the roster next.
+func (d *Directory) CheckContinuity(next *Roster, available Availability, presence Presence) error {
 	newcomers := d.Roster.ListNewcomers(next)
 	continuing := next.occupied.Subtract(newcomers)
-	voters, responders := voters.Intersect(continuing), presence.Responders.Intersect(newcomers)
+	voters, responders := available.Voters.Intersect(continuing), presence.Responders.Intersect(newcomers)
 	running, usable := voters.Union(responders), responders.Subtract(presence.Stale)
 	describeMissing := func(usable Bitmap) (text string) {
 		if missing := next.occupied.Subtract(running); missing != (Bitmap{}) {
@@ -54,7 +61,7 @@ func (d *Directory) CheckContinuity(next *Roster, voters Bitmap, presence Presen
 		return fmt.Errorf("blocks would stop: members that already vote would hold stake %d of %d, less than a third, so every member must run%s",
 			stake, next.totalStake, describeMissing(usable))
 	}
-	mixes, absent := voters.Intersect(d.Live).Union(responders), d.ListAbsentMembers()
+	mixes, absent := voters.Intersect(d.Live.Union(available.Standby)).Union(responders), d.ListAbsentMembers()
 	for layer := LayerEntry; layer <= LayerExit; layer++ {
 		// A layer that loses no member, or only absent ones, is no worse for the change.
 		members := next.GetLayerSet(layer)

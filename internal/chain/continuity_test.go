@@ -18,15 +18,15 @@ func TestLayerMayLoseOnlyAnAbsentMemberWithoutKeepingAMix(t *testing.T) {
 	}
 	// The other middles vote, but are no live mixes.
 	n.reportSuspects(middles...)
-	voters := roster.Occupied().Subtract(chaintest.NewBitmap(middles[0]))
-	if err := n.Directory.CheckContinuity(next, voters, chain.Presence{}); err == nil || !strings.Contains(err.Error(), "layer 2") {
+	available := chain.Availability{Voters: roster.Occupied().Subtract(chaintest.NewBitmap(middles[0]))}
+	if err := n.Directory.CheckContinuity(next, available, chain.Presence{}); err == nil || !strings.Contains(err.Error(), "layer 2") {
 		t.Fatalf("after a short silence CheckContinuity returned %v, expected a refusal for layer 2", err)
 	}
-	if err := n.Directory.CheckContinuity(roster, voters, chain.Presence{}); err != nil {
+	if err := n.Directory.CheckContinuity(roster, available, chain.Presence{}); err != nil {
 		t.Fatalf("for the same members CheckContinuity returned %v", err)
 	}
 	n.skipBlocks(7 * blocksPerDay)
-	if err := n.Directory.CheckContinuity(next, voters, chain.Presence{}); err != nil {
+	if err := n.Directory.CheckContinuity(next, available, chain.Presence{}); err != nil {
 		t.Fatalf("after the absence period CheckContinuity returned %v", err)
 	}
 }
@@ -41,7 +41,7 @@ func TestCopiedNewcomerCountsOnlyBesideATrustedThird(t *testing.T) {
 			t.Fatal(err)
 		}
 		newcomers := roster.ListNewcomers(next)
-		if err := n.Directory.CheckContinuity(next, roster.Occupied(), chain.Presence{Responders: newcomers, Copies: newcomers}); (err == nil) != isAccepted {
+		if err := n.Directory.CheckContinuity(next, chain.Availability{Voters: roster.Occupied()}, chain.Presence{Responders: newcomers, Copies: newcomers}); (err == nil) != isAccepted {
 			t.Errorf("for a copy with the stake %d CheckContinuity returned %v", stake, err)
 		}
 	}

@@ -79,6 +79,7 @@ func (n *Node) stepReplica() error {
 			n.replica.SetLossyHops(n.getSteadyTime(), *hops)
 		}
 		n.replica.SetDistant(verdict.Distant)
+		n.replica.SetStandby(verdict.Standby)
 		n.replica.SetDegraded(n.getSteadyTime(), verdict.Degraded)
 	}
 	for _, message := range n.inbox.takeAll() {

@@ -160,7 +160,7 @@ func (n *Node) repeatCheck(ctx context.Context, key changeKey) {
 		}
 		result := changeResult{checked: checked}
 		checkContinuity := func() error {
-			return state.Directory.CheckContinuity(checked.Next, n.replicaStatus.Load().Voters, result.checked.Presence)
+			return state.Directory.CheckContinuity(checked.Next, n.getAvailability(), result.checked.Presence)
 		}
 		if checkContinuity() != nil {
 			result.checked.Presence, result.addresses = n.probeNewcomers(ctx, state.Directory.Roster, checked.Next)
@@ -201,14 +201,18 @@ func (n *Node) publishResult(ctx context.Context, key changeKey, result *changeR
 
 // explainWait returns why the approved proposal open, which leads to next, does not apply in this validator's view, or nil.
 func (n *Node) explainWait(directory *chain.Directory, open chain.OpenProposal, next *chain.Roster) error {
-	result, roster, voters := n.changes.getResult(changeKey{proposal: open.Number}), directory.Roster, n.replicaStatus.Load().Voters
-	if stake := roster.SumStake(open.Approvers.Intersect(voters)); open.Proposal.Upgrade != nil && !roster.IsQuorum(stake) {
+	result, roster, available := n.changes.getResult(changeKey{proposal: open.Number}), directory.Roster, n.getAvailability()
+	if stake := roster.SumStake(open.Approvers.Intersect(available.Voters)); open.Proposal.Upgrade != nil && !roster.IsQuorum(stake) {
 		return fmt.Errorf("the approvers that vote hold stake %d of %d, which is no quorum", stake, roster.TotalStake())
 	}
 	if result.err != nil {
 		return result.err
 	}
-	return directory.CheckContinuity(next, voters, result.checked.Presence)
+	return directory.CheckContinuity(next, available, result.checked.Presence)
+}
+
+func (n *Node) getAvailability() chain.Availability {
+	return chain.Availability{Voters: n.replicaStatus.Load().Voters, Standby: n.watcher.GetVerdict().Standby}
 }
 
 func (n *Node) isHalted() bool {

@@ -11,6 +11,8 @@ Three validators that added seven halted while one of the seven was down, becaus
 
 Another language-model tester then added a running candidate with an empty `data/`. It abstains until a further block, so the chain halted. A candidate's answer now includes the state of its disk.
 
+A third found that a removal waited for good if the layer's other member was on standby, which is not live until it is needed. It now counts as a mix (`TestMemberOnStandbyCountsAsAMixAndAsAVoter`).
+
 **Cost.** A member that the quorum or a layer needs must run before its proposal applies.
 
 **Tests.** `TestChangeWaitsUntilTheResultingRosterHasARunningQuorum`, `TestGrowthBeyondATrustedThirdWaitsForEveryCandidate`, `TestChangeWaitsUntilEachLayerKeepsARunningMix`, `TestCandidateWithoutASigningStateIsAddedOnlyBesideAQuorum`, `TestProposerCannotSkipTheChecksOfAChange`, and the simulator's departures.

@@ -42,7 +42,7 @@ func needsReadiness(roster *chain.Roster, change *chain.CertifiedChange) bool {
 func (g *guard) listReadyChanges(margin time.Duration) (ready []CheckedChange) {
 	for _, checked := range g.checkedChanges {
 		if checked.Change.Change.Epoch == g.roster.Epoch && g.clock.now.Add(margin).Before(checked.Expiry) &&
-			g.directory.CheckContinuity(checked.Next, g.listVoters(), checked.Presence) == nil {
+			g.directory.CheckContinuity(checked.Next, chain.Availability{Voters: g.listVoters(), Standby: g.peers.standby}, checked.Presence) == nil {
 			ready = append(ready, checked)
 		}
 	}
@@ -78,7 +78,8 @@ func (b *actionCollector) listSupportedChanges(started chain.Bitmap) (supported 
 		supported = append(supported, b.actions.Change)
 	}
 	for _, ready := range b.guard.listReadyChanges(0) {
-		if b.directory.CheckContinuity(ready.Next, b.guard.listVoters().Intersect(started), ready.Presence) != nil {
+		available := chain.Availability{Voters: b.guard.listVoters().Intersect(started), Standby: b.peers.standby}
+		if b.directory.CheckContinuity(ready.Next, available, ready.Presence) != nil {
 			continue
 		}
 		var supporters chain.Bitmap

@@ -50,6 +50,7 @@ type peerTable struct {
 	suspects  *chain.Bitmap // nil before SetSuspects
 	degraded  chain.Bitmap
 	distant   chain.Bitmap  // see SetDistant
+	standby   chain.Bitmap  // see SetStandby
 	lossyHops *chain.Bitmap // nil before SetLossyHops
 }
 
@@ -169,6 +170,9 @@ func (r *Replica) SetDegraded(now time.Time, degraded chain.Bitmap) {
 // SetDistant sets the degraded validators that are only reported. One that is distant from few others stays live, so the
 // proposer must await it.
 func (r *Replica) SetDistant(distant chain.Bitmap) { r.peers.distant = distant }
+
+// SetStandby sets chain.Availability.Standby, for the checks of a roster change.
+func (r *Replica) SetStandby(standby chain.Bitmap) { r.peers.standby = standby }
 
 // selectDelivering returns the members of set that are not suspected, and are healthy or only distant.
 func (t *peerTable) selectDelivering(set chain.Bitmap) chain.Bitmap {

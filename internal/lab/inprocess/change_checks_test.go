@@ -2,6 +2,7 @@ package inprocess
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -82,6 +83,25 @@ func TestChangeWaitsUntilEachLayerKeepsARunningMix(t *testing.T) {
 		n.StartValidators(4)
 		n.WaitForProposalState(0, number, chain.ProposalApplied)
 		n.ConfirmPayment(n.OpenPhone(0), "after", 1, 10)
+	})
+}
+
+func TestMemberOnStandbyCountsAsAMixAndAsAVoter(t *testing.T) {
+	t.Parallel()
+	Run(t, 6, func(_ *testing.T, n *Network) {
+		n.setLinkFaults(map[int]linkFault{exitIndex: delayBySatellite})(true)
+		n.WaitForStatus(entryIndex, "the standby", func(status node.Status) bool { return !status.Members[exitIndex].Live })
+		exits := n.Genesis.Directory().Roster.GetLayerSet(chain.LayerExit)
+		exits.Clear(exitIndex)
+		nearExit := int(slices.Collect(exits.All())[0])
+		others := slices.DeleteFunc(n.listValidators(), func(index int) bool { return index == nearExit })
+		n.ChangeRoster(chain.Proposal{Remove: []string{n.Genesis.Members[nearExit].Name}}, others...)
+		n.ConfirmPayment(n.OpenPhone(0), "after", 1, 10)
+
+		// The quorum now needs the distant member.
+		stoppedIndex := others[slices.IndexFunc(others, func(index int) bool { return index != exitIndex && index != entryIndex })]
+		n.StopValidators(stoppedIndex)
+		n.ChangeRoster(setParameter("collector_count", 2), slices.DeleteFunc(others, func(index int) bool { return index == stoppedIndex })...)
 	})
 }
 
