@@ -97,6 +97,7 @@ func TestFreezeTakesOneBlockIfTheFirstValidatorDropsIt(t *testing.T) {
 			}
 			honest.ServeHTTP(writer, request)
 		})
+		network.AdvanceBlocks(1) // Connect would wait for the first block at each validator in turn.
 		office := connectOffice(network, "registrar", "faulty:1", "honest:1")
 		expectedHeight := network.State.GetSummary().Height + 1
 		if result, err := office.SetFrozen(t.Context(), 1, true); err != nil || result.Height != expectedHeight {

@@ -10,6 +10,8 @@ Two of the eight bytes identify the key. Between different keys the rule on amou
 
 The second approver's inbox stores the settlement before its signature leaves, and returns it to a console that lacks it, but only if the ledger has executed it. A lost second signature can also be repeated, even after the expiry.
 
+A language model then found that recovered settlements took the order of their recovery, which hid the change of a bank account. They now keep their time (`TestRecoveredSettlementsKeepTheirOrder`).
+
 An unkeyed digest was dropped because it discloses the text. Building a bank file from a repeated upload was dropped because it would be the second payment if the first file had been sent.
 
 **Cost.** Each row is 8 bytes longer. Two of one shop's references collide with a probability of 2^-48, which rejects the later one. If the records and the second approver's copy are both lost, the page Settlements lists the redemptions, and the office must write the bank's file itself.

@@ -9,6 +9,8 @@ A restore lost later payouts. A row of an unknown account stayed payable, and th
 Records of 0.5.0 have no digests, and so are all read once. The same response has the freezes. The new method `/v6/log` gives the office log with a proof of completeness, and a request with one of its transactions is read, whatever its stored state.
 A row that the ledger left out is `removed`, with its reason.
 
+A language model then found that the API called the rows of such a recovered payout "not submitted". It now also compares them with the approved rows (`TestAPICallsOfAPayoutThatARestoreHasLostCanBeRepeated`).
+
 Reading every open payout on a timer was dropped: it costs seconds for each national payout, and misses closed ones.
 
 **Cost.** The payer's key can read the office log, which has the amounts of issues and redemptions. If the ledger has deleted the rows of a closed payout before the console read them, they stay unknown.

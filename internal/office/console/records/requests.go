@@ -80,11 +80,11 @@ const (
 	DocumentPhone    DocumentKind = "phone"    // enrolment.Request of the phone that replaces a lost one
 )
 
-// AddRequest stores request with documents, and returns its ID.
+// AddRequest stores request with documents, and returns its ID. A Time of 0 means now.
 func (t *Tx) AddRequest(request Request, documents map[DocumentKind]any) (int64, error) {
-	id, err := queryValue[int64](t, `INSERT INTO requests (subject, title, author, state, payout_id, household_id, settlement_id)
-		VALUES (?, ?, ?, ?, nullif(?, 0), nullif(?, 0), nullif(?, 0)) RETURNING id`,
-		request.Subject, request.Title, request.Author, request.State, request.PayoutID, request.HouseholdID, request.SettlementID)
+	id, err := queryValue[int64](t, `INSERT INTO requests (subject, title, author, state, payout_id, household_id, settlement_id, time)
+		VALUES (?, ?, ?, ?, nullif(?, 0), nullif(?, 0), nullif(?, 0), coalesce(nullif(?, 0), unixepoch())) RETURNING id`,
+		request.Subject, request.Title, request.Author, request.State, request.PayoutID, request.HouseholdID, request.SettlementID, request.Time)
 	if errors.Is(err, sqlite3.CONSTRAINT_UNIQUE) {
 		return 0, errors.New("an earlier request is still open; withdraw it, or wait until it has executed")
 	}

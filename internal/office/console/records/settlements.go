@@ -37,7 +37,7 @@ const (
 		(SELECT json_group_array(json_object('user_name', user_name, 'time', downloads.time) ORDER BY rowid) FROM downloads WHERE downloads.settlement_id = settlements.id),
 		count(*), sum(amount), sum(is_redeemed), sum(amount * is_redeemed)
 		FROM settlements JOIN requests ON subject = '/settlements/' || settlements.id JOIN claims ON claims.settlement_id = settlements.id `
-	groupSettlements = ` GROUP BY settlements.id ORDER BY settlements.id DESC`
+	groupSettlements = ` GROUP BY settlements.id ORDER BY requests.time DESC, settlements.id DESC`
 	// selectRedeemedIDs selects the settlements that have a redeemed row.
 	selectRedeemedIDs = `SELECT id FROM settlements WHERE EXISTS (SELECT 1 FROM claims WHERE settlement_id = id AND is_redeemed) `
 )
@@ -108,7 +108,7 @@ func (t *Tx) ListEarlierClaims(account uint32) ([]EarlierClaim, error) {
 	},
 		`SELECT settlements.name, reference, bank_account, is_redeemed FROM claims JOIN settlements ON settlements.id = claims.settlement_id
 		JOIN requests ON subject = '/settlements/' || settlements.id
-		WHERE account = ? AND (is_redeemed OR state IN ('waiting', 'approved')) ORDER BY settlements.id DESC`, account)
+		WHERE account = ? AND (is_redeemed OR state IN ('waiting', 'approved')) ORDER BY requests.time DESC, settlements.id DESC`, account)
 }
 
 // SetClaimOutcomes stores the rejection of each of outputs, the rows of the settlement with settlementID. An empty one means redeemed.

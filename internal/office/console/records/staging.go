@@ -11,7 +11,7 @@ import (
 const StatusNotApproved payout.Status = "not approved"
 
 // StageRow gives the household with reference amount in the payout with payoutID, or no row if amount is 0. It reports
-// whether that is a change.
+// whether that is a change. A row that the ledger has approved is none, though a restore may have lost its staged copy.
 func (t *Tx) StageRow(payoutID int64, reference string, amount uint64) (isChanged bool, _ error) {
 	household, err := queryRow(t, (*Household).listFields, selectHousehold+`WHERE normalized_reference = ? AND account IS NOT NULL`, payout.NormalizeReference(reference))
 	if errors.Is(err, ErrNotFound) {
@@ -25,7 +25,11 @@ func (t *Tx) StageRow(payoutID int64, reference string, amount uint64) (isChange
 		arguments = append(arguments, amount, household.Reference)
 	}
 	rowCount, err := t.changeRows(statement, arguments...)
-	return rowCount > 0, err
+	if err != nil || rowCount == 0 {
+		return false, err
+	}
+	return queryValue[bool](t, `SELECT NOT EXISTS (SELECT 1 FROM payout_rows WHERE payout_id = ? AND account = ? AND amount = ? AND status != ?)`,
+		payoutID, household.Account, amount, StatusRemoved)
 }
 
 // DeleteStagedRows removes the rows that the API has set in the payout with payoutID.

@@ -267,6 +267,10 @@ func (c *call) submitRows(tx *records.Tx, record records.Payout, body apiBody) (
 	request, requestError := getLatestRequest(tx, record.ID)
 	var submitted office.Action
 	if rowsError == nil && len(rows) == 0 && record.CheckedAt != 0 {
+		// Without a request, the console has taken the payout from the ledger, and a restore may have lost these rows.
+		if approved := record.Subtotals.Sum(); request.ID == 0 && approved.RowCount == body.RowCount && approved.Total == total {
+			return nil, cmp.Or(totalError, requestError)
+		}
 		return nil, checkSubmitted(tx, record, nil)
 	}
 	err := cmp.Or(totalError, rowsError, requestError, payout.Statement{RowCount: body.RowCount, Total: total}.Check(list.ListOutputs()),
@@ -288,8 +292,12 @@ func (c *call) submitRows(tx *records.Tx, record records.Payout, body apiBody) (
 	return nil, err
 }
 
-// checkSubmitted fails unless a request of the approved payout record had outputs. Finance may have used its name for a file.
+// checkSubmitted fails unless the approved payout record has outputs, or one of its requests had them.
+// Finance may have used its name for a file.
 func checkSubmitted(tx *records.Tx, record records.Payout, outputs []ledger.Output) error {
+	if approved, err := tx.ListOutputs(record.ID); err != nil || len(outputs) > 0 && slices.Equal(approved, outputs) {
+		return err
+	}
 	requests, err := tx.ListRequests(records.FormatPayoutSubject(record.ID))
 	for _, request := range requests {
 		var action office.Action
@@ -297,7 +305,7 @@ func checkSubmitted(tx *records.Tx, record records.Payout, outputs []ledger.Outp
 			return err
 		}
 	}
-	return cmp.Or(err, fmt.Errorf("the payout %q is approved with other rows, so these were not submitted; use a new name", record.Name))
+	return cmp.Or(err, fmt.Errorf("the payout %q is approved with other rows, so this call has submitted nothing; list its rows, and send those that it lacks under a new name", record.Name))
 }
 
 func (c *call) startRun(tx *records.Tx, record records.Payout, _ apiBody) (any, error) {

@@ -128,7 +128,7 @@ func addRecoveredRequest(tx *records.Tx, entry approver.Entry, proposal *office.
 	for index := range claims {
 		claims[index] = records.Claim{Output: proposal.Outputs[index], Payee: proposal.Payees[index]}
 	}
-	request = records.Request{Title: entry.Title, Author: entry.Author, State: records.RequestWaiting}
+	request = records.Request{Time: entry.Time, Title: entry.Title, Author: entry.Author, State: records.RequestWaiting}
 	if request.SettlementID, err = tx.AddSettlement(strings.TrimPrefix(entry.Title, settlementTitlePrefix), claims); err != nil {
 		return request, err
 	}

@@ -1,6 +1,7 @@
 package web
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 )
@@ -117,5 +118,40 @@ func TestInboxDoesNotReturnASettlementThatNeverExecuted(t *testing.T) {
 		s.callInbox(1, http.MethodGet, "/").require(http.StatusOK)
 		s.waitForJobs()
 		s.requirePaid(0)
+	})
+}
+
+func TestRecoveredSettlementsKeepTheirOrder(t *testing.T) {
+	runSite(t, 1, func(_ *testing.T, s *site) {
+		backup := s.writeBackup()
+		for number, bankAccount := range []string{"OLD 111", "NEW 222"} {
+			s.settleShop(fmt.Sprint("100008,10,INV-", number, ",Bakery,", bankAccount, "\n"), "10")
+			s.inboxes[0], s.inboxes[1] = s.inboxes[1], s.inboxes[0] // Each approver has one copy.
+		}
+		s.restoreBackup(backup)
+		for index := range s.inboxes {
+			s.callInbox(index, http.MethodGet, "/").require(http.StatusOK)
+			s.waitForJobs()
+		}
+		form := buildSettlement("100008,10,INV-2,Bakery,OLD 111\n", "1", "10")
+		s.submitForm("finance", "/settlements", form...)
+		s.reviewRequest(0, form[4:]...).require(http.StatusOK, "changes from NEW 222 to OLD 111")
+	})
+}
+
+func TestAPICallsOfAPayoutThatARestoreHasLostCanBeRepeated(t *testing.T) {
+	runSite(t, 1, func(_ *testing.T, s *site) {
+		s.importHouseholds(1)
+		backup := s.writeBackup()
+		s.approveFirstPayout(10)
+		s.restoreBackup(backup)
+		client, statement := s.startAPIClient(), object{"row_count": 1, "total": "10.00", "currency": "XTS"}
+		setAmount := func(amount string) response {
+			return client.callOperation("setRows", object{"rows": []any{object{"household": "H-0", "amount": amount}}}, "name", "w1")
+		}
+		client.callOperation("submitPayout", statement, "name", "w1").require(http.StatusOK)
+		setAmount("11.00").require(http.StatusUnprocessableEntity)
+		setAmount("10.00").require(http.StatusOK)
+		client.callOperation("submitPayout", statement, "name", "w1").require(http.StatusOK, `"state":"payable"`)
 	})
 }
