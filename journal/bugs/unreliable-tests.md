@@ -9,6 +9,8 @@
 | `TestRestartAdmitsNoReplayOfAnEarlyCohort` | A later cohort's packet was in flight at the restart, and was dropped within the test's 10 ms at six of ten phases of the timers' grid | Only the first cohort's packets reach the middle. It still requires exactly one drop |
 | `TestSlotFramesArePacedAndPauseWhileTheUplinkIsBusy` | The pacer counts from its last check of the uplink, up to a tick before the pause ends. It failed by 0.3 ms at one phase | The window has the same width, and starts a tick earlier |
 | `TestDelayedRequestDoesNotBlockTheRefreshAfterASale` | In 3 of 128 runs the random delay ended just before the sale, so the test's only call found an older query in progress. The page repeats that call | The test repeats it too, within the same six slots. It still fails if a delayed query blocks the refresh |
+| `TestEndToEndRecipientUsesOnlyThePage` | Its camera took a screenshot for the part that the page showed before and after it. On a loaded machine the parts can make a whole cycle meanwhile, so the recording lacked one. This is by reading; it failed in one run | It decodes each screenshot |
+| `home-routers` | Its last validators must start before the genesis time, which was 20 s away. That was too little in two runs with 15 processes for each core | It has 60 s, and awaits the first block |
 | `TestOneActiveWallet`, seed 77977 | The model counted a row against the wrong one of two payments for one debt | It counts only the transactions of the payment that it checks |
 
 The grid's phase was the product's part. `gridtimer.RoundUp` compared a simulated time with the process's origin by the wall clock, so simulated time depended on the instant at which the machine had booted.

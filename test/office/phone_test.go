@@ -20,6 +20,8 @@ import (
 	"github.com/chromedp/cdproto/input"
 	"github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
+
+	"github.com/bilvana/mixledger/internal/wallet/qr"
 )
 
 // readingTime is a person's pause before a tap. It is the input under test, and waits for nothing.
@@ -192,15 +194,17 @@ func (p *phone) writeVideo(screens ...image.Image) {
 // pointCameraAt records the other phone's screen, without scrolling it, until it has shown every part of its code.
 func (p *phone) pointCameraAt(other *phone) {
 	p.t.Helper()
-	const shownPart = `document.querySelector(".qr .shown")?.src`
 	var screens []image.Image
 	partCount := other.waitForValue(`(parts => parts.length && parts.every(part => part.complete) && String(parts.length))([...document.querySelectorAll(".qr img")])`)
-	for seen := map[string]bool{}; fmt.Sprint(len(seen)) != partCount; {
-		part := other.waitForValue(shownPart)
+	// Only its contents tell which part a screenshot has, since the parts can make a whole cycle while it is taken.
+	for seen, deadline := map[string]bool{}, time.Now().Add(stepTimeout); fmt.Sprint(len(seen)) != partCount; {
+		if time.Now().After(deadline) {
+			p.t.Fatalf("the screen has shown %d of %s parts", len(seen), partCount)
+		}
 		screenshot := other.takeScreenshot()
 		screen, err := png.Decode(bytes.NewReader(screenshot))
 		requireNoError(p.t, err)
-		if !seen[part] && other.waitForValue(shownPart) == part {
+		if part, err := qr.Decode(screenshot); err == nil && !seen[part] {
 			seen[part], screens = true, append(screens, screen, screen, screen, screen)
 		}
 	}

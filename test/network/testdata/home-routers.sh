@@ -10,7 +10,7 @@ forward_port 50 6 7406
 MASQUERADE_FLAGS=fully-random add_home_router 70 7
 MASQUERADE_FLAGS=fully-random add_home_router 80 8
 # v9 never answers, so the chain starts only if the others are up before the first slot ends.
-START_DELAY_SECONDS=20 create_network 10.201.{1,2,3,40}.2:7400 10.201.50.2:{7405,7406} 10.201.{70,80}.2:7400 10.201.9.3:7400
+START_DELAY_SECONDS=60 create_network 10.201.{1,2,3,40}.2:7400 10.201.50.2:{7405,7406} 10.201.{70,80}.2:7400 10.201.9.3:7400
 for index in 1 2 3 5 6 9; do start_validator $index; done
 wait_until 60 has_status 1 'Unreachable *v4, v7, v8, v9 ' || report_failure "v1 does not reach exactly the others: $(get_status 1)"
 forward_port 40 4 7400
@@ -18,6 +18,7 @@ for index in 4 7 8; do start_validator $index; done
 
 # require_status INDEX PATTERN
 require_status() { wait_until 90 has_status "$1" "$2" || report_failure "v$1's status lacks '$2': $(get_status "$1")"; }
+wait_until 150 has_status 1 'Height *[0-9]' || report_failure "the chain has not started: $(get_status 1)"
 require_status 4 'Unreachable *v9 '
 require_status 5 'no link to v6: .*hairpinning'
 require_status 7 "a NAT changes this validator's source port"
