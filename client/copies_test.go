@@ -446,7 +446,8 @@ func TestListOfMoreTransactionsThanTheLimitNeverPauses(t *testing.T) {
 		}
 		phone.signCode("uncarried", newOutput(1, 9), "")
 		phone.pay("list", list...)
-		phone.waitForStatus("list", StatusSent, 4*slotLength) // The open code makes it wait for a proof.
+		// The open code makes the list wait for a proof.
+		n.WaitUntil("the list is signed", 5*slotLength, func() bool { return len(phone.listSigned()) > 1 })
 		time.Sleep((packetCount + 1) * slotLength)
 		if phone.waitForStatus("list", StatusRejected, 0); len(n.ListExecuted(0)) <= ledger.WindowSize {
 			n.t.Errorf("the list took %d transactions, expected about %d", len(n.ListExecuted(0)), packetCount)

@@ -18,7 +18,8 @@ It now asks whether its last signature was a code, and takes the proof only from
 
 **Left.** With an open code, two lists that are entered within two slots can both execute, and so can a stale copy's single payment. The same rules for single payments would delay purchases, or void codes that are carried out of order.
 
-**Cost.** By the protocol, not measured: a list of own money waits three slots more if the wallet's last signature is an open code, and two if a later payment overtakes its first transaction. Other lists and all payouts are unchanged.
+**Cost.** If the wallet's last signature is an open code, a list of own money is signed after 35.5 s in place of 5.3 s, or 49 s in place of 9 s before the first balance check (simulated, 10 s slots, one run each).
+By the protocol, a list also loses two slots if a later payment overtakes its first transaction. Other lists and all payouts are unchanged.
 The benchmark's record omits a stale transaction, as it omits a cancel.
 
 **Tests.** `TestRunningCopyDoesNotPayAListAgainUnderAnotherKey` fails without either rule, and replaces the test of the limit. `TestListThatALaterPaymentOvertakesIsPaidOnce` covers the wallet's own reordering.
