@@ -13,6 +13,13 @@ type executedRow struct {
 	entryIndex int
 	offset     uint64
 	outcome    ledger.Outcome
+	payout     ledger.PayoutID // zero for own money
+	orderID    ledger.OrderID
+}
+
+// isOfOtherPayout reports whether two payouts, each of which decides its own rows, have executed the two rows.
+func (r executedRow) isOfOtherPayout(other executedRow) bool {
+	return r.payout != other.payout && r.payout != ledger.PayoutID{} && other.payout != ledger.PayoutID{}
 }
 
 func (r executedRow) overlaps(other executedRow, isList bool) bool {
@@ -46,13 +53,19 @@ func (m *accountModel) mapRows() map[*modelDebt][]executedRow {
 		for _, part := range entry.Orders {
 			if debt := m.byKey[transaction.keys[first]]; debt != nil {
 				for index := range part.RowCount {
-					rows[debt] = append(rows[debt], executedRow{entry.Outputs[first+index], entryIndex, part.GetOffset(index), entry.Outcomes[first+index]})
+					rows[debt] = append(rows[debt], executedRow{entry.Outputs[first+index], entryIndex, part.GetOffset(index), entry.Outcomes[first+index], entry.Payout, part.ID})
 				}
 			}
 			first += part.RowCount
 		}
 	}
 	return rows
+}
+
+// formatListKey returns the key that spells the ID of the latest row of debt.
+func (m *accountModel) formatListKey(debt *modelDebt) string {
+	rows := m.mapRows()[debt]
+	return orderbook.FormatListKey(rows[len(rows)-1].orderID[:])
 }
 
 func (m *accountModel) findLatestList() (latest *modelDebt) {
@@ -93,7 +106,7 @@ func (m *accountModel) checkUnsharedAccounts(debt *modelDebt) {
 func (m *accountModel) checkLedger() {
 	t := m.ledger.t
 	for debt, rows := range m.mapRows() {
-		totals, byRecipient := map[uint32]uint64{}, map[uint32][]executedRow{}
+		byRecipient := map[uint32][]executedRow{}
 		for _, row := range rows {
 			group := row.Recipient
 			if !debt.isList {
@@ -103,10 +116,17 @@ func (m *accountModel) checkLedger() {
 			if byRecipient[group] = append(earlierRows, row); row.outcome != ledger.OutcomeConfirmed {
 				continue
 			}
-			if totals[row.Recipient] += row.Amount; totals[row.Recipient] > debt.maxTotals[row.Recipient] {
-				t.Fatalf("%s has paid %d to %d, which is more than any of its files", debt.key, totals[row.Recipient], row.Recipient)
-			}
+			total := row.Amount
 			for _, earlier := range earlierRows {
+				if earlier.isOfOtherPayout(row) && (earlier.outcome == ledger.OutcomeConfirmed || earlier.outcome == ledger.OutcomeAlreadyPaid || earlier.outcome == ledger.OutcomePaidOtherAmount) {
+					continue
+				}
+				if earlier.outcome == ledger.OutcomeConfirmed && earlier.Recipient == row.Recipient {
+					total += earlier.Amount
+				}
+				if total > debt.maxTotals[row.Recipient] {
+					t.Fatalf("%s has paid %d to %d, which is more than any of its files", debt.key, total, row.Recipient)
+				}
 				isRefusal := earlier.outcome.IsFirstExecution() ||
 					earlier.outcome == ledger.OutcomeCancelled || earlier.outcome == ledger.OutcomeRejectedBefore
 				if earlier.overlaps(row, debt.isList) && (earlier.outcome == ledger.OutcomeConfirmed || isRefusal && earlier.entryIndex >= debt.retryCount) {

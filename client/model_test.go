@@ -189,7 +189,7 @@ func (m *accountModel) repeatDebt(t *rapid.T, debt *modelDebt) {
 }
 
 func (m *accountModel) enterDebt(t *rapid.T, debt *modelDebt, order Order) {
-	order.Key, order.Outputs, order.IsList = debt.key, debt.file, debt.isList
+	order.Key, order.Outputs, order.IsList, order.PaysAgain = debt.key, debt.file, debt.isList, true // No answer pays a key twice.
 	order.PayoutID = rapid.SampledFrom(modelPayouts).Draw(t, "payout")
 	totals := map[uint32]uint64{}
 	for _, row := range convertOutputs(debt.file) {
@@ -331,9 +331,9 @@ func (m *accountModel) finishLatestList(t *rapid.T) {
 	if m.byKey[key] = debt; err == nil { // The edited file has no account of the latest list, so the user is not asked.
 		m.byKey[key] = &modelDebt{key: key, isList: true, maxTotals: debt.maxTotals}
 		m.checkUnsharedAccounts(debt)
-	} else if refusal, _ := errors.AsType[*LatestListError](err); refusal != nil && !refusal.IsIncomplete {
+	} else if refusal, _ := errors.AsType[*LatestListError](err); refusal != nil && !refusal.IsIncomplete && refusal.Key == m.formatListKey(debt) {
 		order.Key, order.IsKeyNew, debt.retryCount = refusal.Key, false, len(m.ledger.entries)
-		m.byKey[order.Key] = debt
+		m.byKey[order.Key], order.PaysAgain = debt, true
 		_, err = w.Retry(order)
 		m.ledger.require(err)
 	}

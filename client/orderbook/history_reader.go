@@ -130,7 +130,7 @@ func JoinParts(parts []*PastOrder) *Order {
 			key := rowKey{row.GetOutput(), row.Offset}
 			if index, found := indexes[key]; !found {
 				indexes[key], joined.Rows = len(joined.Rows), append(joined.Rows, row)
-			} else if row.MayBePaid() && joined.Rows[index].Status != StatusConfirmed {
+			} else if later := joined.Rows[index]; row.MayBePaid() && later.Status != StatusConfirmed || row.hasMovedMoney() && !later.hasMovedMoney() {
 				joined.Rows[index] = row
 			}
 		}

@@ -84,6 +84,10 @@ func (r Row) MayHaveSettledDebt() bool {
 // Dismiss ends a queued row that another order may have paid.
 func (r *Row) Dismiss() { r.Status, r.Source = StatusDismissed, ownSource }
 
+func (r Row) hasMovedMoney() bool {
+	return r.Status == StatusConfirmed && r.Outcome == ledger.OutcomeConfirmed
+}
+
 func (r Row) isForgotten() bool { return r.Outcome == ledger.OutcomeForgotten }
 
 func (r *Row) setOutcome(outcome ledger.Outcome) {

@@ -48,8 +48,8 @@ func (o *Order) selectBindingRows(earlier []Row, isRetry bool) []Row {
 	}
 	return slices.DeleteFunc(earlier, func(old Row) bool {
 		isAnswer := o.isLeftToPayout(old) && (old.Outcome == ledger.OutcomeAlreadyPaid || old.Outcome == ledger.OutcomePaidOtherAmount)
-		isStale := o.isPaidByOtherPayout(old) || !isListed[old.GetOutput()] || isRetry && old.Outcome == ledger.OutcomePaidOtherAmount
-		return old.isForgotten() || old.IsReversed || isAnswer && isStale
+		isStale := !isListed[old.GetOutput()] || isRetry && old.Outcome == ledger.OutcomePaidOtherAmount
+		return old.isForgotten() || old.IsReversed || isAnswer && isStale || o.isPaidByOtherPayout(old) && !old.hasMovedMoney()
 	})
 }
 

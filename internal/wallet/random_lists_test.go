@@ -216,7 +216,7 @@ func (m *listModel) runOperation() {
 		fallthrough
 	case operation < 10:
 		order := round.buildOrder()
-		order.PaysCancelled = m.random.IntN(3) == 0
+		order.PaysCancelled, order.PaysAgain = m.random.IntN(3) == 0, m.random.IntN(3) > 0
 		_ = m.payRound(round, order) // A refusal pays nothing.
 	case operation < 12:
 		if retry, err := m.payer.PrepareRetry(round.name, nil); err == nil {
