@@ -375,7 +375,9 @@ func (c *comparison) checkCompleteness(log *paidLog, isOffline bool) {
 	mayFollowEntries := !isFirst && (c.laterIndex != math.MaxUint64 || c.previous.Since < log.book.UnknownEnd)
 	isNewList, isRerun := c.IsList && isFirst, order.MayBeRerun && isFirst && !order.isSale
 	// An answer that was given in advance covers what is not read. One that was given to a plan covers only that plan.
-	isAnswered := order.PlanDigest == "" && (isNewList && order.IsRepeat || !c.IsList && order.PaysAgain)
+	// A Retry may be that of another wallet's list, about which IsRepeat says nothing.
+	mayBeOtherList := c.isRetry && !order.IsKeyNew && (log.book.UnknownEnd > 0 || !log.book.Synchronized)
+	isAnswered := order.PlanDigest == "" && (isNewList && order.IsRepeat && !mayBeOtherList || !c.IsList && order.PaysAgain)
 	if c.window = ComparisonWindow; isRerun && !c.usesPromise {
 		c.window = RepeatWindow
 	}

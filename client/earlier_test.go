@@ -20,14 +20,14 @@ var laterWallets = map[string]func(phone *testPhone) *testPhone{
 	"pruned by release 0.5.0": func(phone *testPhone) *testPhone {
 		phone.config.HistoryLimit = 1
 		phone.start().payAndConfirm("other accounts", newOutput(30, 1), newOutput(31, 1))
-		readWallet(phone, func(w *wallet) error {
+		phone.n.Require(readWallet(phone, func(w *wallet) error {
 			for _, order := range w.paidLog.pruned {
 				w.batch.stage(formatRecordKey(paidPrefix, order.Number), nil)
 			}
 			w.paidLog.paidLogRecord = paidLogRecord{}
 			w.batch.stageAccount()
 			return w.commit()
-		})
+		}))
 		return phone.start()
 	},
 	"restored": func(phone *testPhone) *testPhone { return phone.n.restoreFromPhrase(0) },
@@ -91,9 +91,6 @@ func TestRetryOfARowThatWasPaidSeparatelyIsQuestioned(t *testing.T) {
 					phone = laterWallets[name](phone)
 				}
 				order.IsRepeat = true
-				if name == "restored" { // That answer skips the reading, and the ledger shows the rejection.
-					phone.settle((*Client).Retry, order)
-				}
 				phone.expectQuestion(order, true, ErrMayBePaid, 6)
 			})
 		})
@@ -202,7 +199,7 @@ func TestRestoredListKeepsItsPayout(t *testing.T) {
 		rows, id := buildList(2, 5), DerivePayoutID("week")
 		n.ApprovePayout(ledger.PayoutID(id), 0, convertOutputs(rows))
 		n.connectPhone(0, lossless).settle((*Client).Pay, Order{Key: "week", Outputs: rows[:1], IsList: true, PayoutID: id})
-		payment := n.restoreFromPhrase(0).settle((*Client).Retry, Order{Key: "week", Outputs: rows})
+		payment := n.restoreFromPhrase(0).settle((*Client).Retry, Order{Key: "week", Outputs: rows, IsRepeat: true})
 		if n.expectRows(payment, "confirmed/already_paid", "confirmed"); !slices.Equal(payment.PayoutID, id) {
 			n.t.Errorf("the payout is %x, expected %x", payment.PayoutID, id)
 		}

@@ -87,6 +87,7 @@ type attempt struct {
 	existing, previous *orderbook.Order
 	// replaced holds the wallet's earlier attempts, whose rows the order has inherited.
 	replaced   []*orderbook.Order
+	isRetry    bool
 	comparison *comparison
 }
 
@@ -118,7 +119,7 @@ func (e *orderEntry) planAttempt(order Order, isRetry bool) (*attempt, error) {
 	if err := cmp.Or(order.validate(), e.committer.checkActive()); err != nil {
 		return nil, err
 	}
-	planned := &attempt{Order: e.newOrder(order), existing: existing}
+	planned := &attempt{Order: e.newOrder(order), existing: existing, isRetry: isRetry}
 	if ledger.OrderID(planned.ID) == (ledger.OrderID{}) {
 		return nil, fmt.Errorf("%w: Key %q spells the order ID zero, which no payment can have", ErrInvalidPayment, order.Key)
 	}

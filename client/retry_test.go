@@ -248,7 +248,7 @@ func TestOneKeySpansOwnMoneyAndAPayout(t *testing.T) {
 					phone.settle((*Client).Pay, Order{Key: "week", Outputs: rows[:2], PayoutID: payoutIDs[0]})
 					if n.Require(phone.Close()); !isPayoutFirst {
 						n.ApprovePayout(ledger.PayoutID(payoutID), 0, convertOutputs(rows))
-					} else if name != "same wallet" {
+					} else if name == "stale copy" {
 						lastRow = "rejected/needs_payout" // That wallet does not know the list's payout.
 					}
 					payment := openSecond(phone, backup).settle((*Client).Retry, Order{Key: "week", Outputs: rows, PayoutID: payoutIDs[1], IsRepeat: true})

@@ -35,10 +35,11 @@ func (s *Session) PlanOrder(order Order) (plan Plan, err error) {
 		plan.Plan, err = s.Client.PlanOrder(order.convert(), false)
 		return plan, err
 	}
-	earlier, unknown := s.Client.GetPayment(order.GetKey())
+	earlier, lookupError := s.Client.GetPayment(order.GetKey())
+	isKnown := lookupError == nil
 	needsSignal := !earlier.IsCarried || earlier.IsSentDirectly // A later attempt would get no code.
 	isOutdated := order.Revision != "" && order.Revision != ComputeRevision(earlier)
-	plan.IsRetry = !isOutdated && (unknown != nil || CanRetry(earlier)) && (!order.IsCarried || !needsSignal)
+	plan.IsRetry = !isOutdated && (!isKnown || CanRetry(earlier)) && (!order.IsCarried || !needsSignal)
 	plan.Plan, err = s.Client.PlanOrder(order.convert(), plan.IsRetry)
 	if errors.Is(err, client.ErrKeyReused) && order.IsList && order.Revision == "" && earlier.IsList && !CanRetry(earlier) {
 		return plan, client.ErrPaymentOpen
@@ -49,7 +50,7 @@ func (s *Session) PlanOrder(order Order) (plan Plan, err error) {
 	previous := *plan.Previous
 	plan.IsNameInUse = order.HasDefaultName && MayHavePaid(previous)
 	switch {
-	case unknown != nil:
+	case !isKnown:
 	case previous.IsList && !order.isList(), !previous.IsList && len(previous.PayoutID) == 0 && MayHavePaid(previous) && !order.HasRows(previous):
 		return plan, client.ErrKeyReused
 	case order.HasRows(previous) && len(plan.Outputs) == 0 && !HasRetriableRow(previous):

@@ -257,6 +257,9 @@ func (s Snapshot) describeFinalPayment(summary Summary, tally rowTally) Notice {
 	} else if len(summary.PayoutID) > 0 && slices.ContainsFunc(summary.Rows, IsUnpaid) {
 		addSentence("detail.payout_may_pay")
 	}
+	if len(summary.PayoutID) > 0 && slices.Contains(tally.reasons, client.ReasonOrderConflict) {
+		addSentence("detail.payout_conflict")
+	}
 	if summary.NeedsPayout {
 		addSentence("detail.needs_payout")
 	}

@@ -26,11 +26,12 @@ func (s *State) indexPayers() {
 		}
 		for _, payer := range slices.Concat(payout.Payers, payout.removedPayers) {
 			entry := s.payoutsByPayer[payer]
-			if payout.IsFunded() {
+			switch {
+			case payout.IsFunded():
 				entry.fundedIDs = append(entry.fundedIDs, id)
-			} else if len(payout.pages) > 0 {
+			case len(payout.pages) > 0:
 				entry.ids = append(entry.ids, id)
-			} else if payout.PaidCount > 0 {
+			case payout.PaidCount > 0:
 				entry.hasDeletedRows = true
 			}
 			s.payoutsByPayer[payer] = entry
