@@ -162,6 +162,10 @@ func (m *listModel) runOrder(order Order) (credited []ledger.Output, summary Sum
 
 // payRound fails if the ledger credits an account twice or against a cancellation, or if the wallet's counts are false.
 func (m *listModel) payRound(round *listRound, order Order) error {
+	isExecuted := map[string]bool{}
+	for _, transaction := range m.network.ListExecuted(0) {
+		isExecuted[transaction.ID.String()] = true
+	}
 	credited, summary, err := m.runOrder(order)
 	for _, row := range credited {
 		if round.isPaid[row.Recipient] || round.isCancelled[row.Recipient] && !order.PaysCancelled {
@@ -178,7 +182,9 @@ func (m *listModel) payRound(round *listRound, order Order) error {
 			m.reportViolation("%v is called paid", row)
 		}
 	}
-	if count := tallyRows(summary.Rows).paidCount; summary.Status.IsFinal() && count != len(credited) {
+	// A backup can sign the very transaction that its original has sent, and cannot tell that from its own.
+	newRows := slices.DeleteFunc(slices.Clone(summary.Rows), func(row client.Row) bool { return row.Reason == "" && isExecuted[row.TransactionID] })
+	if count := tallyRows(newRows).paidCount; summary.Status.IsFinal() && count != len(credited) {
 		m.reportViolation("%d rows are called paid now, and the ledger has credited %v", count, credited)
 	}
 	return err
