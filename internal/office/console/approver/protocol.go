@@ -30,9 +30,10 @@ const (
 	// MaxMessageSize exceeds a correction of payout.MaxRowCount rows.
 	MaxMessageSize = 256 << 20
 
-	// VersionHeader holds Version. Release 0.5.0 has none, and records a download in another call.
+	// VersionHeader holds Version.
 	VersionHeader = "Mixledger-Inbox-Version"
-	Version       = "2"
+	// Version identifies these calls. Release 0.5.0 has none, and records a download in another call.
+	Version = "2"
 
 	authorizationFormat = "Approver %x %d %x"
 	maxClockDifference  = 5 * time.Minute

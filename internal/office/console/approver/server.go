@@ -121,12 +121,15 @@ func (s *Server) callConsole(ctx context.Context, method, path string, body []by
 	}
 	defer response.Body.Close()
 	data, err := io.ReadAll(io.LimitReader(response.Body, MaxMessageSize))
-	if err == nil && response.StatusCode != http.StatusOK {
-		return fmt.Errorf("the console refused: %.1000s", data)
-	} else if err == nil && response.Header.Get(VersionHeader) != Version {
-		return errOtherVersion
-	} else if err != nil || result == nil {
+	switch {
+	case err != nil:
 		return err
+	case response.StatusCode != http.StatusOK:
+		return fmt.Errorf("the console refused: %.1000s", data)
+	case response.Header.Get(VersionHeader) != Version:
+		return errOtherVersion
+	case result == nil:
+		return nil
 	}
 	return json.Unmarshal(data, result)
 }
