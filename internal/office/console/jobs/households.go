@@ -41,7 +41,8 @@ func (a *attempt) grantRequests(ctx context.Context) error {
 			grant.Problem = "the token period has changed since this request; let the phone scan the current invitation, and renew it"
 			outdated = append(outdated, grant)
 		default:
-			byOpensAccount[grant.Account == nil], doneCount = append(byOpensAccount[grant.Account == nil], grant), doneCount-1
+			opensAccount := grant.Account == nil && grant.ClaimedAccount == nil
+			byOpensAccount[opensAccount], doneCount = append(byOpensAccount[opensAccount], grant), doneCount-1
 		}
 	}
 	if err := a.store.Update(ctx, func(tx *records.Tx) error { return tx.AnswerGrants(outdated) }); err != nil {
@@ -72,6 +73,8 @@ func (a *attempt) grantBatch(ctx context.Context, grants []records.Grant, opensA
 	for index, applicant := range applicants {
 		if grant := &grants[index]; applicant.Refusal != nil {
 			grant.Problem = applicant.Refusal.Error()
+		} else if grant.ClaimedAccount != nil && *grant.ClaimedAccount != applicant.Account {
+			grant.Problem = "this phone holds another account than the row names"
 		} else {
 			grant.Account, grant.Code = &applicant.Account, applicant.Encode()
 		}

@@ -11,8 +11,10 @@ type Grant struct {
 	Household
 	AccountKey, Blinded []byte
 	// Period is the enrolment.PeriodID of the request, or nil if release 0.5.0 has stored it.
-	Period        []byte
-	Code, Problem string
+	Period []byte
+	// ClaimedAccount, if set, is the only account that the phone may hold.
+	ClaimedAccount *uint32
+	Code, Problem  string
 }
 
 // NewGrant returns the pending grant for request, which comes from the phone of the household with householdID.
@@ -20,10 +22,10 @@ func NewGrant(householdID int64, request enrolment.Request) Grant {
 	return Grant{Household: Household{ID: householdID}, AccountKey: request.AccountKey[:], Blinded: request.Blinded, Period: request.Period[:]}
 }
 
-const selectGrant = `SELECT ` + householdColumns + `, account_key, blinded, period, code, problem FROM grants JOIN households ON id = household_id `
+const selectGrant = `SELECT ` + householdColumns + `, account_key, blinded, period, claimed_account, code, problem FROM grants JOIN households ON id = household_id `
 
 func (g *Grant) listFields() []any {
-	return append(g.Household.listFields(), &g.AccountKey, &g.Blinded, &g.Period, &g.Code, &g.Problem)
+	return append(g.Household.listFields(), &g.AccountKey, &g.Blinded, &g.Period, &g.ClaimedAccount, &g.Code, &g.Problem)
 }
 
 // RequestGrants makes grants the pending requests of their households. importID is 0 for a single request.
@@ -32,8 +34,8 @@ func (t *Tx) RequestGrants(importID int64, grants []Grant) error {
 	if importID != 0 {
 		importValue = importID
 	}
-	_, err := insertRows(t, `REPLACE INTO grants (household_id, import_id, account_key, blinded, period)`, grants, func(grant Grant) []any {
-		return []any{grant.ID, importValue, grant.AccountKey, grant.Blinded, grant.Period}
+	_, err := insertRows(t, `REPLACE INTO grants (household_id, import_id, account_key, blinded, period, claimed_account)`, grants, func(grant Grant) []any {
+		return []any{grant.ID, importValue, grant.AccountKey, grant.Blinded, grant.Period, convertAccount(grant.ClaimedAccount)}
 	})
 	return err
 }

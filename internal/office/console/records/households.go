@@ -13,6 +13,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/bilvana/mixledger/internal/ledger"
+	"github.com/bilvana/mixledger/internal/office"
 	"github.com/bilvana/mixledger/internal/office/payout"
 )
 
@@ -22,6 +23,8 @@ type Household struct {
 	Reference, Name string
 	// Account is nil until the ledger has opened one.
 	Account *uint32
+	// AwaitsProof makes SaveHouseholds compare Account with a stored one, but not store it.
+	AwaitsProof bool
 	// FrozenBy is the role that had frozen the account in the block with CheckedHeight and the time CheckedAt, or 0.
 	FrozenBy      ledger.RoleSet
 	CheckedAt     int64
@@ -55,6 +58,14 @@ func (t *Tx) rebuildSearchTexts() error {
 	return errors.Join(err, executeEach(t, `UPDATE households SET search_text = ? WHERE id = ?`, households, func(h Household) []any {
 		return []any{h.buildSearchText(), h.ID}
 	}))
+}
+
+// convertAccount returns the value of account for insertRows.
+func convertAccount(account *uint32) any {
+	if account == nil {
+		return nil
+	}
+	return int64(*account)
 }
 
 func foldText(text string) string {
@@ -108,18 +119,34 @@ func (t *Tx) ListImportedHouseholdsFrom(firstAccount uint32) ([]Household, error
 }
 
 // UnlinkAccount logs that the account of household is not its own, and removes it with its grant. It also removes the
-// account's rows from the API's payouts that are not approved, and withdraws their unfinished requests.
+// account's rows from the API's payouts that are not approved, and withdraws the unapproved requests that pay it.
 func (t *Tx) UnlinkAccount(userName string, household Household) error {
-	const stagedPayouts = `SELECT payout_id FROM staged_rows JOIN payouts ON payouts.id = payout_id WHERE account = ?1 AND checked_at = 0`
 	subject := fmt.Sprintf("account %s from household %s", ledger.FormatAccount(*household.Account), household.Reference)
 	return errors.Join(
-		t.execute(`UPDATE requests SET state = 'withdrawn', message = ?2 WHERE state IN ('draft', 'checking', 'waiting')
-			AND (payout_id IN (`+stagedPayouts+`) OR household_id = ?3)`, *household.Account, "stopped by the removal of "+subject, household.ID),
-		t.execute(`DELETE FROM staged_rows WHERE account = ?1 AND payout_id IN (`+stagedPayouts+`)`, *household.Account),
+		t.withdrawRequestsOf(household, "stopped by the removal of "+subject),
+		t.execute(`DELETE FROM staged_rows WHERE account = ? AND payout_id IN (SELECT id FROM payouts WHERE checked_at = 0)`, *household.Account),
 		t.execute(`UPDATE jobs SET state = 'done', message = '' WHERE subject = ? AND state = 'failed'`, FormatHouseholdSubject(household.ID)),
 		t.execute(`DELETE FROM grants WHERE household_id = ?`, household.ID),
 		t.execute(`UPDATE households SET account = NULL, frozen_by = 0, checked_at = 0, checked_height = 0 WHERE id = ?`, household.ID),
 		t.LogEvent(userName, "unlinked", subject))
+}
+
+// withdrawRequestsOf withdraws the unapproved requests of household, and the payouts' that have a row for its account.
+func (t *Tx) withdrawRequestsOf(household Household, message string) error {
+	requests, err := queryRows(t, (*Request).listFields, selectRequest+`WHERE state IN ('draft', 'checking', 'waiting')
+		AND (payout_id IS NOT NULL OR household_id = ?)`, household.ID)
+	for _, request := range requests {
+		var action office.Action
+		if err := t.ReadDocument(request.ID, DocumentAction, &action); err != nil {
+			return err
+		}
+		paysAccount := action.IsPayoutApproval() &&
+			slices.ContainsFunc(action.Outputs, func(output ledger.Output) bool { return output.Recipient == *household.Account })
+		if request.State, request.Message = RequestWithdrawn, message; paysAccount || request.HouseholdID == household.ID {
+			err = errors.Join(err, t.UpdateRequest(request))
+		}
+	}
+	return err
 }
 
 // RenameHousehold stores the Reference and the Name of household.
@@ -155,6 +182,7 @@ func (t *Tx) SaveHouseholds(households []*Household) (refusals map[int]error, _ 
 			household.ID = lastID + int64(len(added))
 		case stored.Name != household.Name && foldText(stored.Name) != foldText(household.Name):
 			refusals[index] = fmt.Errorf("household %s is enrolled under another name", household.Reference)
+		case household.AwaitsProof && stored.Account == nil:
 		case household.Account != nil && (stored.Account == nil || *stored.Account != *household.Account):
 			rowCount, err := t.changeRows(`UPDATE OR IGNORE households SET account = ? WHERE id = ? AND account IS NULL
 				AND NOT EXISTS (SELECT 1 FROM grants WHERE household_id = id AND code = '' AND problem = '')`, *household.Account, stored.ID)
@@ -166,9 +194,9 @@ func (t *Tx) SaveHouseholds(households []*Household) (refusals map[int]error, _ 
 		}
 	}
 	rowCount, err := insertRows(t, `INSERT OR IGNORE INTO households (id, reference, normalized_reference, name, search_text, account)`, added, func(h *Household) []any {
-		var account any
-		if h.Account != nil {
-			account = int64(*h.Account)
+		account := convertAccount(h.Account)
+		if h.AwaitsProof {
+			account = nil
 		}
 		return []any{h.ID, h.Reference, payout.NormalizeReference(h.Reference), h.Name, h.buildSearchText(), account}
 	})

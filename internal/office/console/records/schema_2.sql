@@ -53,4 +53,7 @@ CREATE INDEX unknown_redemptions_by_account ON unknown_redemptions (account);
 -- A restore sets is_locked, which refuses the approver's key until an administrator saves the user.
 ALTER TABLE users ADD is_locked INTEGER NOT NULL DEFAULT 0;
 
+-- The account that an import names beside the code. The household gets it only if the phone holds it.
+ALTER TABLE grants ADD claimed_account INTEGER;
+
 PRAGMA user_version = 2;

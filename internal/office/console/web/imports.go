@@ -91,13 +91,16 @@ func (c *call) importHouseholds() error {
 	return c.storeUpload(func(tx *records.Tx) (string, error) {
 		var households []*records.Household
 		for _, row := range rows {
+			row.AwaitsProof = row.code != "" && row.Account != nil
 			households = append(households, &row.Household)
 		}
 		refusals, saveError := tx.SaveHouseholds(households)
 		var grants []records.Grant
 		for index, row := range rows {
 			if row.problem = refusals[index]; row.code != "" {
-				grants = append(grants, records.NewGrant(row.ID, row.request))
+				grant := records.NewGrant(row.ID, row.request)
+				grant.ClaimedAccount = row.Account
+				grants = append(grants, grant)
 			}
 		}
 		importID, err := tx.AddImport(fileName, len(rows))

@@ -125,3 +125,42 @@ func TestFormattedReferenceIsSettledOnce(t *testing.T) {
 		s.requireRefusal("already", "finance", "/settlements", buildForm("100105")...)
 	})
 }
+
+func TestUnlinkWithdrawsAnUploadedPayoutOfTheAccount(t *testing.T) {
+	runSite(t, 2, func(_ *testing.T, s *site) {
+		s.importHouseholds(2)
+		for name, amounts := range map[string][]int{"both": {10, 20}, "other": {0, 30}} {
+			form, _ := buildPayout(name, amounts...)
+			s.submitForm("finance", "/payouts/new", form...)
+		}
+		s.submitForm("registrar", "/households/1/unlink", "account", "100008")
+		s.update(func(tx *records.Tx) error {
+			payouts, err := tx.ListPayouts()
+			for _, record := range payouts {
+				if (record.RequestState == records.RequestWithdrawn) != (record.Name == "both") {
+					s.t.Errorf("the request of the payout %q is %s", record.Name, record.RequestState)
+				}
+			}
+			return err
+		})
+	})
+}
+
+func TestAccountBesideACodeIsLinkedOnlyIfThePhoneHoldsIt(t *testing.T) {
+	runSite(t, 3, func(_ *testing.T, s *site) {
+		s.submitForm("registrar", "/imports", "file", fmt.Sprintf("household,name,account,code\nH-0,Amal,100008,%s\nH-1,Omar,100105,%s\nH-2,Sara,100105,%s\n",
+			s.buildPhoneCode("new phone"), s.buildPhoneCode(1), s.buildPhoneCode(2)))
+		s.requirePage("registrar", "/imports/1", "Refused 2")
+		for index, expected := range []string{"none yet", "100105", "none yet"} {
+			s.requirePage("registrar", fmt.Sprint("/households/", index+1), "Account "+expected)
+		}
+	})
+}
+
+func TestSettlementWithAHiddenColumnIsRefused(t *testing.T) {
+	runSite(t, 1, func(t *testing.T, s *site) {
+		rows := [][]any{{"account", "amount", "reference", "name", "bank account", "new bank account"}, {"100008", 10, "INV-1", "Bakery", "OLD 1", "NEW 1"}}
+		file := buildWorkbook(t, func(file *excelize.File) error { return file.SetColVisible("Sheet1", "E", false) }, rows)
+		s.requireRefusal(`hidden column E "bank account"`, "finance", "/settlements", "name", "shops", "file", file, "rows", "1", "total", "10 XTS")
+	})
+}

@@ -51,6 +51,9 @@ func readClaims(contents []byte, options payout.Options) (claims []records.Claim
 		if options.OnFormattedReference = nil; err != nil {
 			return nil, nil, err
 		}
+		if column := list.Source.Reference; column.Hidden {
+			return nil, nil, fmt.Errorf("the file has a %s; show it, or delete it", column)
+		}
 		for _, row := range list.Rows {
 			if row.Reference == "" {
 				list.Problems = append(list.Problems, payout.Problem{Row: row.Number, Message: "the " + name + " is empty"})
