@@ -13,6 +13,7 @@ import (
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/crypto/token"
 	"github.com/bilvana/mixledger/internal/enrolment"
+	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/lab/phonenet"
 )
 
@@ -97,5 +98,23 @@ func TestLimitTokenAuthorityCanMarkOnePhone(t *testing.T) {
 			violation = errors.New("the wallet accepts a certificate without a proof that it is the period's only one")
 		}
 		n.expectLimit(violation)
+	})
+}
+
+// Each handshake shows the entry the public device key.
+func TestKnownIssueRenewalKeepsTheDeviceKey(t *testing.T) {
+	runNetwork(t, 1, nil, func(n *testNetwork) {
+		issuer, credentials := phonenet.GetIssuer(), n.newPhone(0, lossless).config.Credentials
+		previousKey := credentials.DeviceKey
+		blinded, err := credentials.BeginTokenRequest(n.network, issuer.Certificate())
+		n.Require(err)
+		signature, err := issuer.SignBlinded(blinded)
+		n.Require(err)
+		n.Require(credentials.FinishEnrolment(n.network, textcode.Encode("GRANT1:", make([]byte, 4), signature)))
+		var violation error
+		if credentials.DeviceKey == previousKey {
+			violation = errors.New("the new token is for the previous device key")
+		}
+		knownissue.ExpectFailure(n.t, violation)
 	})
 }

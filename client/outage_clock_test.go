@@ -3,6 +3,8 @@ package client
 import (
 	"testing"
 	"time"
+
+	"github.com/bilvana/mixledger/internal/lab/knownissue"
 )
 
 func TestSlowClockIsKnownBeforeTheFirstPacket(t *testing.T) {
@@ -158,7 +160,7 @@ func TestFastClockDelaysAPaymentOnlyAfterALongOutage(t *testing.T) {
 	}
 }
 
-func TestLimitFastClockThatStopsHidesAnOutageBeforeTheFirstSession(t *testing.T) {
+func TestKnownIssueFastClockThatStopsHidesAnOutageBeforeTheFirstSession(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		const outage = 10 * time.Minute
 		phone := n.openOfflinePhone(0)
@@ -167,7 +169,7 @@ func TestLimitFastClockThatStopsHidesAnOutageBeforeTheFirstSession(t *testing.T)
 		n.Require(phone.Close())
 		time.Sleep(outage)
 		phone.config.Offline, phone.config.WallClock = false, time.Now
-		n.expectLimit(phone.start().checkDelay("queued"))
+		knownissue.ExpectFailure(n.t, phone.start().checkDelay("queued"))
 	})
 }
 
@@ -193,8 +195,8 @@ func TestCorrectedClockThatStopsDoesNotHideAnOutage(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) { n.Require(checkCorrectedClock(n, time.Hour, 10*time.Minute)) })
 }
 
-func TestLimitCorrectedClockThatStopsForItsFormerLagHidesAnOutage(t *testing.T) {
+func TestKnownIssueCorrectedClockThatStopsForItsFormerLagHidesAnOutage(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
-		n.expectLimit(checkCorrectedClock(n, 10*time.Minute, 10*time.Minute))
+		knownissue.ExpectFailure(n.t, checkCorrectedClock(n, 10*time.Minute, 10*time.Minute))
 	})
 }

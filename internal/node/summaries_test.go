@@ -15,17 +15,25 @@ import (
 	"github.com/bilvana/mixledger/internal/transport/egress"
 )
 
+// connectOffice returns the registrar's client of the validators with indexes.
+func connectOffice(t *testing.T, n *inprocess.Network, indexes ...int) *api.Client {
+	file, err := keyfile.Open(n.Network.GetRoleKeyPath("registrar"))
+	n.RequireNoError(err)
+	key, err := file.Decrypt("")
+	n.RequireNoError(err)
+	var addresses []string
+	for _, index := range indexes {
+		addresses = append(addresses, n.Validators[index].APIAddress)
+	}
+	client, err := api.Connect(t.Context(), n.Genesis, key, addresses, n.HTTPClient.Transport.(*http.Transport).DialContext)
+	n.RequireNoError(err)
+	t.Cleanup(client.Close)
+	return client
+}
+
 func TestOperatorsAndTheOfficeSeeEveryMemberAlsoInAHalt(t *testing.T) {
 	inprocess.Run(t, 4, func(t *testing.T, n *inprocess.Network) {
-		dial := n.HTTPClient.Transport.(*http.Transport).DialContext
-		file, err := keyfile.Open(n.Network.GetRoleKeyPath("registrar"))
-		n.RequireNoError(err)
-		key, err := file.Decrypt("")
-		n.RequireNoError(err)
-		client, err := api.Connect(t.Context(), n.Genesis, key, []string{n.Validators[3].APIAddress, n.Validators[0].APIAddress}, dial)
-		n.RequireNoError(err)
-		defer client.Close()
-		office := networkpage.NewHandler(client, nil)
+		office := networkpage.NewHandler(connectOffice(t, n, 3, 0), nil)
 		readOffice := func(url string) string {
 			response := httptest.NewRecorder()
 			office.ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), http.MethodGet, url, nil))
