@@ -81,12 +81,33 @@ func (d *Directory) appendTables(buffer []byte) []byte {
 
 // ReadDirectory reads a Directory of the network of g.
 func (g *Genesis) ReadDirectory(reader *wire.Reader) *Directory {
+	d := g.readHashedDirectory(reader)
+	d.Governance.readContents(reader)
+	return d
+}
+
+// ReadCertifiedDirectory reads the extension of header and its Directory from an untrusted source. It checks their
+// hashes before it decodes the contents of the proposals, which take many times their encoded size.
+func (g *Genesis) ReadCertifiedDirectory(reader *wire.Reader, header Header) (HeaderExtension, *Directory, error) {
+	extension, d := ReadHeaderExtension(reader), g.readHashedDirectory(reader)
+	if err := reader.Err(); err != nil {
+		return extension, nil, err
+	}
+	if extension.Hash() != header.ExtensionHash || d.Hash() != extension.DirectoryHash {
+		return extension, nil, errors.New("the directory does not match the certified header")
+	}
+	d.Governance.readContents(reader)
+	return extension, d, reader.Err()
+}
+
+// readHashedDirectory reads the part of a Directory that Hash needs.
+func (g *Genesis) readHashedDirectory(reader *wire.Reader) *Directory {
 	d := &Directory{Roster: g.ReadRoster(reader)}
 	d.readLiveAndCuts(reader)
 	d.Active, d.Next, d.Pending = ReadMixKeyTable(reader), ReadMixKeyTable(reader), ReadMixKeyTable(reader)
 	d.Announced, d.Equivocators = ReadBitmap(reader), ReadBitmap(reader)
 	if d.Roster != nil && d.Roster.Format >= Format5 {
-		d.Governance = readGovernance(reader)
+		d.Governance = readGovernanceSummary(reader)
 	}
 	return d
 }

@@ -254,7 +254,8 @@ func (g *Governance) Append(buffer []byte) []byte {
 	return buffer
 }
 
-func readGovernance(reader *wire.Reader) Governance {
+// readGovernanceSummary reads what appendSummary appends.
+func readGovernanceSummary(reader *wire.Reader) Governance {
 	g := Governance{Height: reader.Uvarint(), MoveBudget: reader.Uvarint(), ProposalCount: reader.Uint32()}
 	g.Members = wire.ReadList(reader, MaxValidators, func(reader *wire.Reader) MemberRecord {
 		return MemberRecord{ReadHash(reader), reader.Uvarint(), reader.Uvarint(), reader.Uvarint(), reader.Uvarint()}
@@ -268,14 +269,18 @@ func readGovernance(reader *wire.Reader) Governance {
 			OpenHeight: reader.Uvarint(), ExpiryHeight: reader.Uvarint(), Approvers: ReadBitmap(reader),
 		}
 	})
+	return g
+}
+
+// readContents reads the contents of the proposals of g, up to the first that does not match its hash.
+func (g *Governance) readContents(reader *wire.Reader) {
 	for index := range g.Proposals {
 		open := &g.Proposals[index]
 		open.Proposal = ReadProposal(reader)
 		encoded := open.Proposal.Append(nil)
 		if open.size = len(encoded); hashProposal(encoded) != open.Hash {
 			reader.Fail("proposal %d does not match its hash", open.Number)
-			break
+			return
 		}
 	}
-	return g
 }

@@ -428,3 +428,18 @@ func BenchmarkGovernance(b *testing.B) {
 		}
 	}
 }
+
+// The encoding lacks its last byte, which only a decoder of the proposal's contents notices.
+func TestProposalsOfAFalseDirectoryAreNotDecoded(t *testing.T) {
+	n := newGovernedNetwork(t, 4)
+	forged := *n.Directory
+	forged.Governance.Proposals = []chain.OpenProposal{{Author: "forger", Proposal: &chain.Proposal{Remove: []string{"victim"}}}}
+	for expected, certified := range map[string]*chain.Directory{"does not match the certified header": n.Directory, "malformed": &forged} {
+		extension := chain.HeaderExtension{DirectoryHash: certified.Hash()}
+		encoded := forged.Append(extension.Append(nil))
+		_, _, err := n.Genesis.ReadCertifiedDirectory(wire.NewReader(encoded[:len(encoded)-1]), chain.Header{ExtensionHash: extension.Hash()})
+		if err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("the error is %v, expected one with %q", err, expected)
+		}
+	}
+}

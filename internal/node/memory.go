@@ -1,25 +1,52 @@
 package node
 
 import (
+	"io/fs"
 	"math"
 	"os"
+	"path"
 	"runtime/debug"
+	"strconv"
+	"strings"
 
 	"github.com/prometheus/procfs"
 
 	"github.com/bilvana/mixledger/internal/consensus/replica"
 )
 
-// readAvailableMemory returns the bytes that the host can give without swapping, and at most GOMEMLIMIT.
+// readAvailableMemory returns the bytes that the host and the cgroup can give without swapping, and at most GOMEMLIMIT.
 func readAvailableMemory() int64 {
-	limit := int64(math.MaxInt64)
+	limit := readCgroupMemory(os.DirFS("/"))
 	if os.Getenv("GOMEMLIMIT") != "" { // Any other limit is that of heapreserve, which follows the live heap.
-		limit = debug.SetMemoryLimit(-1)
+		limit = min(limit, debug.SetMemoryLimit(-1))
 	}
 	if available := readMemoryInfo().MemAvailableBytes; available != nil {
 		return min(limit, int64(*available))
 	}
 	return limit
+}
+
+// readCgroupMemory returns the least that this process's cgroup and its ancestors may still allocate, apart from
+// file pages, which the kernel can reclaim. It returns math.MaxInt64 without a limit of cgroup v2.
+func readCgroupMemory(root fs.FS) int64 {
+	// findValue returns the rest of the first line that starts with prefix.
+	findValue := func(name, prefix string) string {
+		data, _ := fs.ReadFile(root, name) // A missing file sets no limit.
+		_, rest, _ := strings.Cut("\n"+string(data), "\n"+prefix)
+		value, _, _ := strings.Cut(rest, "\n")
+		return value
+	}
+	available := int64(math.MaxInt64)
+	for group := path.Clean("/" + findValue("proc/self/cgroup", "0::")); ; group = path.Dir(group) {
+		directory := path.Join("sys/fs/cgroup", group)
+		if limit, err := strconv.ParseInt(findValue(directory+"/memory.max", ""), 10, 64); err == nil {
+			used, _ := strconv.ParseInt(findValue(directory+"/memory.stat", "anon "), 10, 64)
+			available = min(available, max(limit-used, 0))
+		}
+		if group == "/" {
+			return available
+		}
+	}
 }
 
 func hasSwap() bool {

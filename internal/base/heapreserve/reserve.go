@@ -20,6 +20,9 @@ import (
 // for objects with pointers, so beyond maxPlainHeadroom only those count.
 const maxPlainHeadroom = 64 << 20
 
+// heapGoalPercent of the limit is the runtime's heap goal. The rest exceeds maxPlainHeadroom above 2.1 GB.
+const heapGoalPercent = 97
+
 var (
 	// reservedBytes is the least limit of the heap.
 	reservedBytes  atomic.Int64
@@ -92,8 +95,9 @@ func followLiveHeap(struct{}) {
 	runtime.AddCleanup(new([64]byte), followLiveHeap, struct{}{})
 }
 
-func updateLimit() {
-	use := readMemoryUse()
+func updateLimit() { debug.SetMemoryLimit(computeLimit(readMemoryUse(), reservedBytes.Load())) }
+
+func computeLimit(use memoryUse, reservedBytes int64) int64 {
 	headroom := min(use.liveBytes/2, max(maxPlainHeadroom, use.scannableBytes/2))
-	debug.SetMemoryLimit(max(reservedBytes.Load(), use.liveBytes+headroom) + use.overheadBytes)
+	return max(reservedBytes, (use.liveBytes+headroom)*100/heapGoalPercent) + use.overheadBytes
 }

@@ -32,3 +32,13 @@ func TestLimitCoversTheReserveAndFollowsTheLiveHeap(t *testing.T) {
 	}
 	runtime.KeepAlive([][]byte{live, plain})
 }
+
+// The runtime subtracts memoryLimitHeapGoalHeadroomPercent, which is 3.
+func TestHeapGoalLeavesHeadroomAtEverySize(t *testing.T) {
+	for _, liveBytes := range []int64{1e9, 23e8, 20e9} {
+		limit := computeLimit(memoryUse{liveBytes: liveBytes}, 0)
+		if headroom := limit - limit/100*3 - liveBytes; headroom < maxPlainHeadroom-100 {
+			t.Errorf("the headroom is %d with %d live bytes, expected %d", headroom, liveBytes, maxPlainHeadroom)
+		}
+	}
+}

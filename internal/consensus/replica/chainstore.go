@@ -174,12 +174,9 @@ func (s *chainStore) closeState() error {
 
 // adoptSnapshot replaces the committed state if content matches the header of proof, which the caller trusts.
 func (s *chainStore) adoptSnapshot(proof chain.BlockProof, content *wire.Reader, maxMemoryBytes int64) error {
-	extension, directory := chain.ReadHeaderExtension(content), s.config.Genesis.ReadDirectory(content)
-	if err := content.Err(); err != nil {
+	extension, directory, err := s.config.Genesis.ReadCertifiedDirectory(content, proof.Header)
+	if err != nil {
 		return err
-	}
-	if extension.Hash() != proof.Header.ExtensionHash || directory.Hash() != extension.DirectoryHash {
-		return errors.New("snapshot's directory does not match its header")
 	}
 	state, err := ledgerstate.ReadBoundedSnapshot(s.config.Genesis, content, orderStorage{s}, maxMemoryBytes)
 	if err != nil {

@@ -55,15 +55,12 @@ func ReadStateFile(genesis *chain.Genesis, input io.Reader) (*CertifiedState, er
 // readSnapshot verifies content against proof, and proof against genesis. It ignores the transitions after proof.
 func readSnapshot(genesis *chain.Genesis, transitions []chain.Transition, proof chain.BlockProof, content *wire.Reader) (*CertifiedState, error) {
 	header, scheme := proof.Header, new(bls.Scheme)
-	extension, directory := chain.ReadHeaderExtension(content), genesis.ReadDirectory(content)
-	if err := content.Err(); err != nil {
-		return nil, err
-	}
 	if err := genesis.VerifyHeader(scheme, proof, transitions); err != nil {
 		return nil, err
 	}
-	if extension.Hash() != header.ExtensionHash || directory.Hash() != extension.DirectoryHash {
-		return nil, errors.New("the directory does not match the certified header")
+	extension, directory, err := genesis.ReadCertifiedDirectory(content, header)
+	if err != nil {
+		return nil, err
 	}
 	state, err := ledgerstate.ReadSnapshot(genesis, content, nil)
 	if err == nil {
