@@ -11,6 +11,8 @@ import (
 	"net/netip"
 	"net/url"
 	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/bilvana/mixledger/internal/office/console"
 	"github.com/bilvana/mixledger/internal/office/console/approver"
@@ -53,8 +55,8 @@ func (c *officeServeCommand) Run(ctx context.Context) (err error) {
 		},
 	}
 	if c.TLSCertificate != "" {
-		certificate, err := tls.LoadX509KeyPair(c.TLSCertificate, c.TLSKey)
-		if options.Certificate = &certificate; err != nil {
+		files, err := console.OpenCertificateFiles(c.TLSCertificate, c.TLSKey)
+		if options.GetCertificate = files.GetCertificate; err != nil {
 			return err
 		}
 	}
@@ -69,6 +71,9 @@ func (c *officeServeCommand) Run(ctx context.Context) (err error) {
 	}
 	if options.Passphrase, err = readKeyPassphrase(ctx, c.Records, !records.Exists(c.Records)); err != nil {
 		return err
+	}
+	if options.GetCertificate != nil {
+		signal.Ignore(syscall.SIGHUP) // A renewal's hook may send it.
 	}
 	return console.Serve(ctx, options)
 }

@@ -35,8 +35,8 @@ type Options struct {
 	jobs.Config
 	Directory, Passphrase string
 	Address               netip.AddrPort
-	// Certificate is nil for plain HTTP, which needs a loopback Address.
-	Certificate *tls.Certificate
+	// GetCertificate is nil for plain HTTP, which needs a loopback Address.
+	GetCertificate func(*tls.ClientHelloInfo) (*tls.Certificate, error)
 	// Administrator, if not empty, names a user who gets that role and a new invitation.
 	Administrator string
 	// OnReady receives the console's URL, and the path of the invitation if there is one.
@@ -45,7 +45,7 @@ type Options struct {
 
 // Serve runs the console until ctx is done.
 func Serve(ctx context.Context, options Options) (err error) {
-	if options.Certificate == nil && !options.Address.Addr().IsLoopback() {
+	if options.GetCertificate == nil && !options.Address.Addr().IsLoopback() {
 		return fmt.Errorf("the address %s is not a loopback address, so it needs a TLS certificate", options.Address)
 	}
 	if err := options.CheckKeys(ledger.NewRoleTable(&options.Genesis.Roles)); err != nil {
@@ -78,9 +78,9 @@ func Serve(ctx context.Context, options Options) (err error) {
 	}
 	defer listener.Close()
 	url := "http://" + listener.Addr().String()
-	if options.Certificate != nil {
+	if options.GetCertificate != nil {
 		url = "https://" + listener.Addr().String()
-		listener = tls.NewListener(listener, &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{*options.Certificate}})
+		listener = tls.NewListener(listener, &tls.Config{MinVersion: tls.VersionTLS13, GetCertificate: options.GetCertificate})
 	}
 	invitationPath, err := inviteAdministrator(ctx, store, options.Administrator)
 	if err != nil {

@@ -2,6 +2,7 @@ package console
 
 import (
 	"context"
+	"crypto/tls"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
@@ -50,7 +51,10 @@ func TestConsoleServesTLSAndLocksItsRecords(t *testing.T) {
 	defer certificateSource.Close()
 	options, links, results := newOptions(t), make(chan string), make(chan error)
 	secondOptions := options
-	options.Certificate, options.OnReady = &certificateSource.TLS.Certificates[0], func(url, path string) { links <- url + path }
+	options.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+		return &certificateSource.TLS.Certificates[0], nil
+	}
+	options.OnReady = func(url, path string) { links <- url + path }
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	go func() { results <- Serve(ctx, options) }()
