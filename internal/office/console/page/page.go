@@ -94,10 +94,15 @@ func Protect(handler http.Handler) http.Handler {
 
 // Serve answers on listener until ctx is done, and closes it.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
-	server := &http.Server{Handler: handler, ReadHeaderTimeout: headerTimeout, IdleTimeout: time.Minute}
+	server := &http.Server{Handler: handler, ReadHeaderTimeout: headerTimeout, ReadTimeout: time.Minute, IdleTimeout: time.Minute}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
+}
+
+// RemoveBodyTimeout lets a request that has been authenticated take any time for its body.
+func RemoveBodyTimeout(writer http.ResponseWriter) {
+	_ = http.NewResponseController(writer).SetReadDeadline(time.Time{}) // A writer without a connection has no deadline.
 }

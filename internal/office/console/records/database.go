@@ -168,7 +168,8 @@ func openDatabase(directory string, key ed25519.PrivateKey) (_ *Store, err error
 			err = fmt.Errorf("open the records in %s: %w", directory, err)
 		}
 	}()
-	store, path := &Store{directory: directory, key: key, writeSemaphore: make(chan struct{}, 1)}, filepath.Join(directory, databaseFileName)
+	store := &Store{directory: directory, key: key, writeSemaphore: make(chan struct{}, 1), signInSemaphore: make(chan struct{}, 1)}
+	path := filepath.Join(directory, databaseFileName)
 	if store.fileInfo, err = checkComplete(path, key); err != nil {
 		return nil, err
 	}

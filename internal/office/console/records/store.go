@@ -41,6 +41,8 @@ type Store struct {
 	fileInfo fs.FileInfo
 	// writeSemaphore admits one Update at a time, so that waiting ones hold none of the connections that a View needs.
 	writeSemaphore chan struct{}
+	// signInSemaphore admits one SignIn at a time, which bounds the memory and the cores that their hashes take.
+	signInSemaphore chan struct{}
 }
 
 // Exists reports whether directory holds records.

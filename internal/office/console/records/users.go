@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 	"unicode/utf8"
 
@@ -173,14 +172,9 @@ func (t *Tx) replacePassword(userID int64, hash []byte) error {
 		t.execute(`UPDATE users SET password = ?, attempt_count = 0 WHERE id = ?`, hash, userID))
 }
 
-// hashMutex bounds the memory and the cores that attempts to sign in can take.
-var hashMutex sync.Mutex
-
 // hashPassword returns salt followed by the hash.
 func hashPassword(password string, salt []byte) []byte {
 	const passCount, memoryKiB, hashSize = 2, 19 << 10, 32
-	hashMutex.Lock()
-	defer hashMutex.Unlock()
 	return slices.Concat(salt, argon2.IDKey(norm.NFKC.Bytes([]byte(password)), salt, passCount, memoryKiB, 1, hashSize))
 }
 
@@ -189,6 +183,12 @@ var ErrSignInRefused = fmt.Errorf("the name or the password is wrong; after %d w
 
 // SignIn returns a new session of the user with name and password.
 func (s *Store) SignIn(ctx context.Context, name, password string) (token string, err error) {
+	select {
+	case s.signInSemaphore <- struct{}{}:
+	case <-ctx.Done():
+		return "", ctx.Err()
+	}
+	defer func() { <-s.signInSemaphore }()
 	var userID int64
 	expected, now := make([]byte, saltSize), time.Now()
 	// The attempt is counted before it is checked, so that concurrent ones cannot exceed the limit.

@@ -17,6 +17,7 @@ import (
 	"github.com/bilvana/mixledger/internal/ledger/amount"
 	"github.com/bilvana/mixledger/internal/ledger/identifier"
 	"github.com/bilvana/mixledger/internal/office"
+	"github.com/bilvana/mixledger/internal/office/console/page"
 	"github.com/bilvana/mixledger/internal/office/console/records"
 	"github.com/bilvana/mixledger/internal/office/payout"
 )
@@ -115,6 +116,7 @@ func (c *call) handleAPICall(handle apiHandler) (result any, err error) {
 	} else if err != nil {
 		return nil, err
 	}
+	page.RemoveBodyTimeout(c.writer)
 	var body apiBody
 	decoder := json.NewDecoder(http.MaxBytesReader(c.writer, c.request.Body, maxAPIBodySize))
 	decoder.DisallowUnknownFields()

@@ -11,6 +11,7 @@ import (
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/office"
 	"github.com/bilvana/mixledger/internal/office/console/approver"
+	"github.com/bilvana/mixledger/internal/office/console/page"
 	"github.com/bilvana/mixledger/internal/office/console/records"
 )
 
@@ -32,7 +33,10 @@ func (s *Server) addApprovalRoutes(routes *http.ServeMux) {
 			writer.Header().Set(approver.VersionHeader, approver.Version)
 			if err := c.authenticateApprover(); err != nil {
 				http.Error(writer, err.Error(), http.StatusForbidden)
-			} else if result, err := handle(c); err != nil {
+				return
+			}
+			page.RemoveBodyTimeout(writer)
+			if result, err := handle(c); err != nil {
 				http.Error(writer, err.Error(), getStatusCode(err))
 			} else {
 				writeJSON(writer, http.StatusOK, result)

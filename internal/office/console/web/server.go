@@ -50,6 +50,7 @@ type Server struct {
 	assemblers sync.Map
 	// submissions holds the *submission of each recent form, by the result of computeSubmissionKey.
 	submissions sync.Map
+	signIns     *hostQueues
 }
 
 // route gives the users who have one of roles access to handle.
@@ -125,7 +126,7 @@ func listRoutes() []route {
 
 // NewServer returns the console for store, whose jobs runner executes. It must precede runner.Run.
 func NewServer(store *records.Store, runner *jobs.Runner) *Server {
-	server := &Server{store: store, runner: runner, currency: amount.GetCurrency(runner.Genesis)}
+	server := &Server{store: store, runner: runner, currency: amount.GetCurrency(runner.Genesis), signIns: newHostQueues()}
 	server.renderer = page.NewRenderer(templates, server.currency, template.FuncMap{
 		"describeStatus": describeStatus, "describeState": describeState, "describeJob": describeJob,
 		"drawFormID": rand.Text, "encodePictures": encodePictures, "listRoleNames": func() []string { return records.RoleNames },
@@ -170,6 +171,8 @@ func (s *Server) handleRoute(route route, c *call) {
 			return
 		} else if err == nil && c.user.Roles&route.roles == 0 {
 			err = errForbidden
+		} else if err == nil {
+			page.RemoveBodyTimeout(c.writer)
 		}
 	}
 	if err == nil {

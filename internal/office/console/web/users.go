@@ -53,7 +53,11 @@ func (c *call) showHome() error {
 func (c *call) showSignIn() error { return c.render("sign-in", page.Data{"Title": "Sign in"}) }
 
 func (c *call) signIn() error {
-	token, err := c.store.SignIn(c.request.Context(), c.getField("name"), c.request.PostFormValue("password"))
+	var token string
+	err := c.signIns.getQueue(c.request.RemoteAddr).runInOrder(func() (err error) {
+		token, err = c.store.SignIn(c.request.Context(), c.getField("name"), c.request.PostFormValue("password"))
+		return err
+	})
 	if err != nil {
 		return c.render("sign-in", page.Data{"Title": "Sign in", "Error": err})
 	}
