@@ -26,11 +26,13 @@
     <!-- Both would contact the WebView's vendor when the user opens the wallet. -->
     <meta-data android:name="android.webkit.WebView.MetricsOptOut" android:value="true"/>
     <meta-data android:name="android.webkit.WebView.EnableSafeBrowsing" android:value="false"/>
+    <!-- Before Android 11, any app can join a task that has an affinity, and show its own screen in it. -->
     <activity
         android:name=".PageActivity"
         android:configChanges="keyboard|keyboardHidden|orientation|screenLayout|screenSize|smallestScreenSize|uiMode"
         android:exported="true"
         android:launchMode="singleTask"
+        android:taskAffinity=""
         android:windowSoftInputMode="adjustResize">
       <intent-filter>
         <action android:name="android.intent.action.MAIN"/>

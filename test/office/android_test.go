@@ -47,8 +47,11 @@ func (m *machine) buildAPK() (path string) {
 	requireText(m.t, runTool(m.t, "aapt2", "dump", "badging", path), "name='org.bilvana.wallet.n", "versionName='1.2.3'",
 		"name='org.bilvana.wallet.PageActivity'", "native-code: 'arm64-v8a' 'armeabi-v7a'", "application-label-ar", "application-label-fr")
 	manifest := runTool(m.t, "aapt2", "dump", "xmltree", "--file", "AndroidManifest.xml", path)
-	requireText(m.t, manifest, "allowBackup(0x01010280)=false")
+	requireText(m.t, manifest, "allowBackup(0x01010280)=false", `taskAffinity(0x01010012)=""`)
 	code := string(readAPKFile(m.t, path, "classes.dex"))
+	if !strings.Contains(code, "removeCapability") {
+		m.t.Error("classes.dex does not call removeCapability, so its network callback misses a VPN")
+	}
 	components := regexp.MustCompile(`E: (?:application|activity|service|receiver) (?s:.*?):name\(\w+\)="([\w.]+)"`).FindAllStringSubmatch(manifest, -1)
 	for _, component := range components {
 		if !strings.Contains(code, "L"+strings.ReplaceAll(component[1], ".", "/")+";") {

@@ -5,6 +5,7 @@ import android.content.Intent;
 import android.net.ConnectivityManager;
 import android.net.LinkProperties;
 import android.net.Network;
+import android.net.NetworkCapabilities;
 import android.net.NetworkRequest;
 import android.os.Handler;
 import android.os.IBinder;
@@ -39,7 +40,9 @@ public final class OnlineService extends Service {
     application = (WalletApplication) getApplication();
     wakeLock = getSystemService(PowerManager.class).newWakeLock(PowerManager.PARTIAL_WAKE_LOCK, "wallet:slots");
     wakeLock.acquire();
-    getSystemService(ConnectivityManager.class).registerNetworkCallback(new NetworkRequest.Builder().build(), networkCallback);
+    // A VPN has its own name servers, and a default request excludes it.
+    NetworkRequest request = new NetworkRequest.Builder().removeCapability(NetworkCapabilities.NET_CAPABILITY_NOT_VPN).build();
+    getSystemService(ConnectivityManager.class).registerNetworkCallback(request, networkCallback);
   }
 
   @Override public int onStartCommand(Intent intent, int flags, int startId) {
