@@ -33,8 +33,9 @@ type lookup struct {
 // lookupState is the part of entrySelector that follows the roster without an entry.
 type lookupState struct {
 	lookups []*lookup
-	// unasked holds the members' addresses that this pass has not tried, in random order.
+	// unasked holds the members' addresses that this pass has not tried, in random order. They are of unaskedEpoch.
 	unasked            []string
+	unaskedEpoch       uint32
 	lookupsPausedUntil time.Time
 }
 
@@ -66,7 +67,8 @@ func (c *Connection) startLookup(now time.Time, to endpoint) {
 // takeUnaskedMember returns the address of a random member, each once in a pass.
 func (c *Connection) takeUnaskedMember() string {
 	state, roster := &c.entries, c.lightClient.GetView().Roster
-	if len(state.unasked) == 0 {
+	if len(state.unasked) == 0 || state.unaskedEpoch != roster.Epoch {
+		state.unasked, state.unaskedEpoch = nil, roster.Epoch
 		for id := range roster.Occupied().All() {
 			state.unasked = slices.Insert(state.unasked, state.random.IntN(len(state.unasked)+1), roster.Members[id].Address)
 		}
@@ -125,6 +127,6 @@ func (c *Connection) adoptTransition(now time.Time, transition []byte) bool {
 	c.rankEntries(now)
 	state.budget.reset()
 	// The delay lets the next transition arrive first.
-	state.unasked, state.standby, state.searchRound, state.searchAt = nil, nil, 0, now.Add(c.getResponseTimeout())
+	state.standby, state.searchRound, state.searchAt = nil, 0, now.Add(c.getResponseTimeout())
 	return true
 }

@@ -55,3 +55,28 @@ func TestLongLookupOutlastsLaterOnes(t *testing.T) {
 		})
 	}
 }
+
+// The phone's first search stops after one member, and it then verifies the move in its entry's frames.
+func TestSearchAsksOnlyMembersOfTheLatestRoster(t *testing.T) {
+	runNetwork(t, 4, nil, func(n *testNetwork) {
+		phone := n.newPhoneOfEntry(0, lossless, 0)
+		phone.start().waitForEntry(0, slotLength)
+		takeMember := func() string {
+			phone.mutex.Lock()
+			defer phone.mutex.Unlock()
+			return phone.takeUnaskedMember()
+		}
+		takeMember()
+		moved := slices.Clone(n.Chain.Genesis.Members)
+		for id := 1; id < len(moved); id++ {
+			moved[id].Address = fmt.Sprintf("10.0.1.%d:7400", id+1)
+		}
+		n.Update(func() { n.Actions.Change = n.Chain.Approve(n.t, chain.RosterChange{Upsert: moved[1:]}) })
+		time.Sleep(6 * slotLength)
+		for range moved {
+			if address := takeMember(); !slices.ContainsFunc(moved, func(member chain.Member) bool { return member.Address == address }) {
+				n.t.Errorf("the phone asks %s, which is no member's address", address)
+			}
+		}
+	})
+}
