@@ -53,3 +53,43 @@ func TestPaymentsOfAClosureAreSpreadAfterTheOpening(t *testing.T) {
 		n.ExpectSpent(2, uint64(len(leads)*paymentCount+1))
 	})
 }
+
+func TestPaymentsOfAClosureLeaveBeforeTheNextOne(t *testing.T) {
+	const openDuration, paymentCount = 25 * time.Minute, 20
+	runNetwork(t, 1, phonenet.UseServiceHours("01:10-01:35"), func(n *testNetwork) {
+		opening, phone := n.Chain.Genesis.Time.Add(70*time.Minute), n.newPhone(0, lossless).start()
+		for number := range paymentCount {
+			phone.pay(fmt.Sprint(number), newOutput(1, 1))
+		}
+		time.Sleep(time.Until(opening.Add(openDuration)))
+		n.ExpectSpent(0, paymentCount)
+	})
+}
+
+// The outage of 29 minutes ends three minutes before the closing.
+func TestDepartureOfADelayedPaymentIsInTheServiceHours(t *testing.T) {
+	const paymentCount = 20
+	runNetwork(t, 1, phonenet.UseServiceHours("00:00-00:32"), func(n *testNetwork) {
+		closing, phone := n.Chain.Genesis.Time.Add(32*time.Minute), n.connectPhone(0, lossless)
+		n.Update(func() { phone.socket.IsOffline = true })
+		time.Sleep(time.Until(closing.Add(-3 * time.Minute)))
+		for number := range paymentCount {
+			phone.pay(fmt.Sprint(number), newOutput(1, 1))
+		}
+		n.Update(func() { phone.socket.IsOffline = false })
+		time.Sleep(time.Until(closing))
+		delayedCount := 0
+		for number := range paymentCount {
+			if payment, _ := phone.GetPayment(fmt.Sprint(number)); !payment.LeavesAt.IsZero() {
+				// The estimate counts from the phone's last packet, and its clock differs slightly from the network's.
+				_, isClosed := n.Chain.Genesis.Parameters.ServiceHours.FindClosure(payment.LeavesAt.Add(time.Second))
+				if delayedCount++; isClosed && payment.LeavesAt.Sub(closing) > slotLength {
+					t.Errorf("payment %d leaves at %v, when the network is closed", number, payment.LeavesAt)
+				}
+			}
+		}
+		if delayedCount == 0 {
+			t.Error("no payment is delayed")
+		}
+	})
+}

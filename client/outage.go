@@ -56,6 +56,7 @@ type outageLink interface {
 	GetFirstAnswerTime() time.Time
 	GetWorkingSince() time.Time
 	CountSlotsWithoutBlock() uint64
+	GetParameters() chain.Parameters
 	CountSkippedSlots(since time.Time) int
 }
 
@@ -242,6 +243,12 @@ func (o *outageTracker) measureOwnOutage(header chain.Header, networkTime time.T
 	return outage, true
 }
 
+// getMaxSpread lets a payment that has waited for an opening leave, and get its outcome, before the closing.
+func (o *outageTracker) getMaxSpread() time.Duration {
+	const closingMarginSlots = chain.MinServiceSlots / 10
+	return min(maxSpread, o.link.GetParameters().ServiceHours.GetOpenDuration()-closingMarginSlots*o.genesis.Parameters.BlockInterval)
+}
+
 // advanceOnlineTime runs for each packet that is built while the phone is connected. gap is takeScheduledGap. If a
 // long outage ends with the packet, it returns the function that draws an Order.LeavesAt, and otherwise nil.
 func (o *outageTracker) advanceOnlineTime(header chain.Header, gap time.Duration) (drawDeparture func() uint64) {
@@ -255,7 +262,7 @@ func (o *outageTracker) advanceOnlineTime(header chain.Header, gap time.Duration
 	if !o.hasConnected {
 		o.batch.stageAccount() // for ConnectedAt at the next Open
 	}
-	wasInOutage, spreadCount := outage > maxBriefOutage, min(outage, maxSpread)/interval
+	wasInOutage, spreadCount := outage > maxBriefOutage, min(outage, o.getMaxSpread())/interval
 	o.OnlineAt, o.OnlineHeight, o.OnlineNetworkTime = now, header.Height, networkTime
 	o.ConnectedAt, o.ConnectedNetworkTime, o.ClockLag = now, networkTime, networkTime.Sub(now)
 	o.connectedAt, o.hasConnected = time.Now(), true
@@ -436,8 +443,10 @@ func (o *outageTracker) estimateDeparture(order *orderbook.Order) time.Time {
 		return time.Time{}
 	}
 	delay := time.Duration(order.LeavesAt-o.book.OnlineCount) * o.genesis.Parameters.BlockInterval
+	start := o.OnlineAt
 	if o.isInOutage() {
-		return o.wallClock.readTime().Add(delay)
+		start = o.wallClock.readTime()
 	}
-	return o.OnlineAt.Add(delay)
+	networkStart := start.Add(o.ClockLag)
+	return start.Add(o.link.GetParameters().ServiceHours.AddOpenTime(networkStart, delay).Sub(networkStart))
 }

@@ -39,9 +39,22 @@ func (h ServiceHours) FindClosure(instant time.Time) (closure Closure, isClosed 
 	return Closure{}, false
 }
 
+// GetOpenDuration returns the part of each day that is open.
+func (h ServiceHours) GetOpenDuration() time.Duration { return day - h.getClosedDuration() }
+
+// AddOpenTime returns the instant at which the service has been open for duration since start.
+func (h ServiceHours) AddOpenTime(start time.Time, duration time.Duration) time.Time {
+	if h == (ServiceHours{}) {
+		return start.Add(duration)
+	}
+	opening := start.UTC().Add(-h.opens).Truncate(day).Add(h.opens)
+	openTime := min(start.Sub(opening), h.GetOpenDuration()) + duration
+	return opening.Add(openTime/h.GetOpenDuration()*day + openTime%h.GetOpenDuration())
+}
+
 // fitsSlots reports whether h is always open, or is open and closed for MinServiceSlots each.
 func (h ServiceHours) fitsSlots(blockInterval time.Duration) bool {
-	return h == ServiceHours{} || min(h.getClosedDuration(), day-h.getClosedDuration())/MinServiceSlots >= blockInterval
+	return h == ServiceHours{} || min(h.getClosedDuration(), h.GetOpenDuration())/MinServiceSlots >= blockInterval
 }
 
 // MarshalText implements encoding.TextMarshaler.
