@@ -35,6 +35,8 @@ type Credentials struct {
 	// IsSeedGenerated marks an AccountSeed that was made for this enrolment. Any earlier transactions of the account
 	// are then those of a replaced key.
 	IsSeedGenerated bool `json:"seed_generated,omitempty"`
+	// EnrolledAt is the Unix time of the first FinishEnrolment by the phone's clock, or 0 if that is unknown.
+	EnrolledAt int64 `json:"enrolled_at,omitempty"`
 	// AccountSeed is an Ed25519 seed.
 	AccountSeed [32]byte `json:"account_seed"`
 	// DeviceKey is an X25519 private key, and Token admits it to entries.

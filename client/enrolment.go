@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/bilvana/mixledger/internal/enrolment"
 )
@@ -43,7 +44,7 @@ func (c *Credentials) FinishEnrolment(network *Network, grantCode string) error 
 	}
 	if !c.Enrolled {
 		// After a key replacement the account already has a sequence number, which the client must query.
-		c.IsSeedGenerated = !c.Restored
+		c.IsSeedGenerated, c.EnrolledAt = !c.Restored, time.Now().Unix()
 		c.Account, c.Enrolled, c.Restored = grant.Account, true, true
 	}
 	return nil

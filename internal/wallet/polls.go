@@ -26,22 +26,24 @@ func (s *Session) StartPoll() error {
 	return s.Client.RequestIncoming()
 }
 
-// countCredits returns a number that grows with each incoming payment that the wallet reads.
-func (s *Session) countCredits() uint64 {
+// countCredits returns a number that grows with each incoming payment that the wallet reads, and whether the last
+// one is known to have followed the enrolment of this phone.
+func (s *Session) countCredits() (count uint64, followsEnrolment bool) {
 	for _, incoming := range s.Client.ListIncoming() {
 		if !incoming.IsDebit() {
-			return incoming.Index + 1
+			return incoming.Index + 1, s.enrolledAt != 0 && incoming.Time.Unix() >= s.enrolledAt
 		}
 	}
-	return 0
+	return 0, false
 }
 
 // runBackgroundPolls does the work of ModeBackground, whenever that is the mode, until ctx is done. notify may be nil.
 func (s *Session) runBackgroundPolls(ctx context.Context, notify func(message string)) {
 	ticker := time.NewTicker(pollTickInterval)
 	defer ticker.Stop()
-	// The first reading of a restored wallet finds old payments.
-	hasReading, creditCount := !s.Client.GetBalance().IncomingTime.IsZero(), s.countCredits()
+	// The first reading can find the payments to an earlier phone.
+	hasReading := !s.Client.GetBalance().IncomingTime.IsZero()
+	creditCount, _ := s.countCredits()
 	for !s.IsOffline {
 		select {
 		case <-ctx.Done():
@@ -50,7 +52,9 @@ func (s *Session) runBackgroundPolls(ctx context.Context, notify func(message st
 		}
 		isEnabled, previousCount := s.Settings.GetMode() == ModeBackground, creditCount
 		isRead := !s.Client.GetBalance().IncomingTime.IsZero()
-		if creditCount = s.countCredits(); isEnabled && hasReading && creditCount > previousCount && notify != nil {
+		var followsEnrolment bool
+		creditCount, followsEnrolment = s.countCredits()
+		if isEnabled && (hasReading || followsEnrolment) && creditCount > previousCount && notify != nil {
 			notify(locale.Select(s.Settings.GetLanguage()).Format("notification.money_arrived"))
 		}
 		hasReading = isRead

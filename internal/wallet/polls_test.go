@@ -49,6 +49,40 @@ func TestOnlyTheBackgroundModePollsAndNotifies(t *testing.T) {
 	}
 }
 
+// unreadClient has no reading before its first request, which finds one payment of paidAt.
+type unreadClient struct {
+	countingClient
+	paidAt time.Time
+}
+
+func (c *unreadClient) GetBalance() client.Balance {
+	if c.requestCount.Load() == 0 {
+		return client.Balance{}
+	}
+	return c.countingClient.GetBalance()
+}
+
+func (c *unreadClient) ListIncoming() []client.IncomingPayment {
+	return []client.IncomingPayment{{Time: c.paidAt}}[:min(c.requestCount.Load(), 1)]
+}
+
+func TestFirstReadingNotifiesOnlyOfMoneySinceTheEnrolment(t *testing.T) {
+	const paidAt = 1000
+	for enrolledAt, expectedCount := range map[int64]int{paidAt - 1: 1, paidAt + 1: 0, 0: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			session := &Session{
+				Client: &unreadClient{paidAt: time.Unix(paidAt, 0)}, Settings: &Settings{stored: storedSettings{Mode: ModeBackground}}, enrolledAt: enrolledAt,
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 100*meanPollInterval)
+			defer cancel()
+			count := 0
+			if session.runBackgroundPolls(ctx, func(string) { count++ }); count != expectedCount {
+				t.Errorf("an enrolment at %d and a payment at %d gave %d notifications, expected %d", enrolledAt, paidAt, count, expectedCount)
+			}
+		})
+	}
+}
+
 func TestNoPollStartsWhileAPaymentWaits(t *testing.T) {
 	counting := &countingClient{payments: []client.Payment{{Status: client.StatusQueued}}}
 	if err := (&Session{Client: counting}).StartPoll(); err != nil || counting.requestCount.Load() != 0 {

@@ -70,6 +70,8 @@ type Session struct {
 	IsOffline bool
 
 	historyLimit int // of the client
+	// enrolledAt is that of the credentials.
+	enrolledAt int64
 	// mayHaveUnfundedPayouts is that of Network.
 	mayHaveUnfundedPayouts bool
 	// loadedSales holds the sales of earlier sessions.
@@ -114,7 +116,7 @@ func openWithSettings(config client.Config, currency amount.Currency, settings *
 
 		Network: config.Network, Account: config.Credentials.Account, Currency: currency, Settings: settings,
 		TokenExpiry: config.Credentials.GetTokenExpiry(), IsOffline: config.Offline, store: config.Store,
-		historyLimit: cmp.Or(config.HistoryLimit, client.DefaultHistoryLimit),
+		historyLimit: cmp.Or(config.HistoryLimit, client.DefaultHistoryLimit), enrolledAt: config.Credentials.EnrolledAt,
 	}
 	records, err := config.Store.Load()
 	if err != nil {
