@@ -52,6 +52,7 @@ Each file records one fault: how it showed, its cause, and the fix with its test
 - [Formats 1 and 2 did not certify what four answers need](format-1-evidence.md)
 - [An upgrade counted an approver that had lost its binary](approver-without-binary.md)
 - [A network restart cancelled an applied upgrade](restart-cancels-upgrade.md)
+- [Root ran a program that the validator's user had chosen](staged-program-of-another-user.md)
 
 ## Storage and memory
 
@@ -63,6 +64,7 @@ Each file records one fault: how it showed, its cause, and the fix with its test
 - [One unreadable sector made every start fail](unreadable-page.md)
 - [`storage verify` called an emptied signing state intact](verify-empty-state.md)
 - [One flipped bit stopped a mix, or halted the chain after a blackout](small-files-without-checksums.md)
+- [Memory could kill a validator in four ways](memory-bounds-of-a-validator.md)
 
 ## Roster changes and keys
 
@@ -104,6 +106,7 @@ Each file records one fault: how it showed, its cause, and the fix with its test
 - [Three phones used up the exits' block reads](page-budget.md)
 - [Input was parsed before it was bounded](unbounded-input.md)
 - [An exit withheld the entry that proves a code expired](expiry-proof-withheld.md)
+- [Anonymous sign-ins blocked every sign-in](flood-of-sign-ins.md)
 
 ## The phone's connection
 
@@ -129,6 +132,7 @@ Each file records one fault: how it showed, its cause, and the fix with its test
 - [A grant's addresses identified its phone](grant-addresses.md)
 - [An entry that withheld replies linked a payment, or kept its outcome](withheld-replies.md)
 - [An unlocked wallet discloses payments that it has pruned](unlocked-wallet-history.md)
+- [A phone polled validators whose removal it had verified](polls-of-removed-validators.md)
 
 ## The delay after an outage
 
@@ -149,6 +153,7 @@ Each file records one fault: how it showed, its cause, and the fix with its test
 - [A signed payment left before its `leaves_at`](signed-payment-leaves-early.md)
 - [A stopped clock still hid an outage in two cases](stopped-clock-hides-outage.md)
 - [A transaction that 0.3.0 signed was never delayed](upgraded-transaction-not-delayed.md)
+- [With short service hours, a payment of the closure missed the next opening](delay-beyond-short-service-hours.md)
 
 ## Copied and restored wallets
 
@@ -250,6 +255,8 @@ Each file records one fault: how it showed, its cause, and the fix with its test
 - [Paying commands and pages stated what is not so](payer-messages.md)
 - [A declined payment stayed authorized, and Back paid it](declined-payment-stays-authorized.md)
 - [Back showed the 18 words, and set a new PIN](phrase-in-history.md)
+- [Another app could join the wallet's task, and a VPN left stale name servers](android-task-and-vpn.md)
+- [A new wallet did not announce its first money](first-money-not-notified.md)
 
 ## The office's approvals
 
@@ -304,6 +311,7 @@ Each file records one fault: how it showed, its cause, and the fix with its test
 - [The record of who has the bank's file was false](false-download-record.md)
 - [Wrong statuses in the console never healed](statuses-that-never-healed.md)
 - [A double click in the console reported a failure for what had worked](console-double-click.md)
+- [The console did not serve a renewed TLS certificate](renewed-certificate.md)
 
 ## Reading spreadsheets
 
