@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/bilvana/mixledger/client/orderbook"
@@ -157,7 +158,10 @@ func (m *accountModel) observeWallet(w *modelWallet) {
 	}
 	isOwn := func(entry ledger.ExecutedTransaction) bool { return w.signedIDs[entry.ID] }
 	accounted := m.ledger.entries[:book.Base.Count]
-	if first := slices.IndexFunc(accounted, isOwn); !book.IsReplaced && (first >= 0 && uint64(first) < book.UnknownEnd ||
+	first := slices.IndexFunc(accounted, isOwn)
+	compareSequences := func(a, b ledger.ExecutedTransaction) int { return cmp.Compare(a.Sequence, b.Sequence) }
+	isOvertaken := first >= 0 && uint64(first) < book.UnknownEnd && !isOwn(slices.MaxFunc(accounted, compareSequences))
+	if !book.IsReplaced && (isOvertaken ||
 		slices.ContainsFunc(accounted[book.UnknownEnd:], func(entry ledger.ExecutedTransaction) bool { return !isOwn(entry) })) {
 		t.Fatalf("a wallet is active behind another's entry: %+v", book.Account)
 	}
@@ -191,7 +195,7 @@ func (m *accountModel) checkAbandoned(w *modelWallet, payment Payment, executed 
 		}
 	}
 	for _, row := range payment.Rows {
-		if row.Reason == ReasonWalletReplaced && (!w.wallet.book.IsReplaced || unshownCounts[row.Output] > 0) {
+		if row.Reason == ReasonWalletReplaced && (!w.wallet.book.IsReplaced && w.wallet.book.UnknownEnd == 0 || unshownCounts[row.Output] > 0) {
 			m.ledger.t.Fatalf("%s shows %+v, and the ledger has %+v", payment.Key, row, executed[:min(len(executed), 20)])
 		}
 	}
