@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bilvana/mixledger/client/orderbook"
+	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
@@ -444,5 +445,23 @@ func TestListsOfABusyWalletAreNotRefused(t *testing.T) {
 			}
 		}
 		n.expectSpentFinally(3*250 + 40*3)
+	})
+}
+
+func TestKnownIssueRestoredWalletWaitsMinutesForItsFirstList(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		const timeout = 2 * time.Minute
+		phone := n.connectPhone(0, lossless)
+		for index := range 80 {
+			phone.payAndConfirm(fmt.Sprint("single-", index), newOutput(1, 1))
+		}
+		n.Require(phone.Close())
+		restored, startedAt := n.restoreFromPhrase(0), time.Now()
+		_, _ = restored.enter((*Client).Pay, Order{Key: "week", Outputs: buildList(3, 5), IsKeyNew: true}) // A question ends the wait too.
+		var violation error
+		if elapsed := time.Since(startedAt); elapsed > timeout {
+			violation = fmt.Errorf("the list waited %v, expected at most %v", elapsed, timeout)
+		}
+		knownissue.ExpectFailure(n.t, violation)
 	})
 }

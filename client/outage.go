@@ -23,8 +23,8 @@ const (
 	maxSpread      = time.Hour
 	// maxConnectTime exceeds the time that a phone with a link takes to reach an entry, also a backup or over the fallback.
 	maxConnectTime = 30 * time.Second
-	// maxExcusedSlots covers the skipped slots of two turns. A phone without a link also skips slots, by its last share.
-	maxExcusedSlots = 2 * chain.MaxSkippedSlots
+	// maxExcusedSlots covers the turns before, in and after a brief outage. A phone without a link also skips slots, by its last share.
+	maxExcusedSlots = 3 * chain.MaxSkippedSlots
 )
 
 // onlineRecord is the stored part of an outageTracker.
@@ -125,7 +125,7 @@ func (o *outageTracker) noteFirstSession() {
 	}
 }
 
-// wasOpenedWithLink is meaningful between the first session and the first connected packet. A deferral need not be
+// wasOpenedWithLink is meaningful between the first session and the first connected packet. A deferral or a status need not be
 // authentic: whoever can send one could also pass a handshake, and then block the phone until the same time.
 func (o *outageTracker) wasOpenedWithLink() bool {
 	return o.link.GetFirstAnswerTime().Sub(o.connectedAt) <= maxConnectTime

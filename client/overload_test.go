@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -35,6 +36,41 @@ func TestQueriesAreAnsweredWhilePhonesTakeTurns(t *testing.T) {
 		n.Require(checker.RequestBalance())
 		n.WaitUntil("the seller has its payment", timeout, func() bool { return len(seller.ListIncoming()) == 1 })
 		n.WaitUntil("the balance is proven", timeout, func() bool { return !checker.GetBalance().QueryPending })
+	})
+}
+
+func TestReplyChangesThePacketAfterASkippedSlot(t *testing.T) {
+	runWithAccounts(t, largeAccountCount, func(n *testNetwork) {
+		phone := n.connectPhonesInTurns(5)[0]
+		n.WaitUntil("the first balance", time.Hour, func() bool { return !phone.GetBalance().QueryPending })
+		for range 3 {
+			time.Sleep(2 * (chain.MaxSkippedSlots + 1) * slotLength)
+			n.AdvanceToOffset(slotLength / 2)
+			count := readWallet(phone, func(w *wallet) uint64 { return w.packets.last })
+			n.Require(phone.RequestBalance())
+			n.WaitUntil("the balance", time.Hour, func() bool { return !phone.GetBalance().QueryPending })
+			last := readWallet(phone, func(w *wallet) uint64 { return w.packets.last })
+			if sentCount := readWallet(phone, func(w *wallet) int {
+				return len(slices.DeleteFunc(slices.Clone(w.packets.sent), func(sent *sentRequest) bool { return sent.packet <= count }))
+			}); sentCount != 2 {
+				n.t.Fatalf("the balance took %d of the packets %d to %d, expected one for each of its two parts", sentCount, count+1, last)
+			}
+		}
+	})
+}
+
+// An entry whose uplink is full cannot even defer every phone, but the other validators answer its polls.
+func TestWaitForASilentEntryCountsFromOpenIfOtherValidatorsAnswer(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		n.Update(func() { n.Validators[0].IsDead = true })
+		phone := n.newPhone(0, lossless).start()
+		phone.pay("queued", newOutput(1, 1))
+		time.Sleep(2 * maxConnectTime)
+		n.Update(func() { n.Validators[0].IsDead = false })
+		phone.waitForStatus("queued", StatusConfirmed, maxBriefOutage)
+		if leavesAt := readWallet(phone, func(w *wallet) uint64 { return w.history.byKey["queued"].LeavesAt }); leavesAt != 0 {
+			n.t.Errorf("the payment was delayed until slot %d", leavesAt)
+		}
 	})
 }
 

@@ -112,6 +112,10 @@ func (w *wallet) takeRequest(sendAt time.Time, submit func(packet uint64, reques
 func (w *wallet) submitRequest(submit func(packet uint64, request []byte)) {
 	w.mutex.Lock()
 	defer w.unlock()
+	// The last reply has had a skipped slot to arrive, as it has the packet between two others.
+	if w.link.CountSkippedSlots(time.Now().Add(-w.config.Network.genesis.Parameters.BlockInterval)) > 0 {
+		w.packets.beginPacket()
+	}
 	w.packets.beginPacket()
 	if w.hasFailed() {
 		submit(w.packets.last, nil)

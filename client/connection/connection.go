@@ -64,8 +64,8 @@ type Connection struct {
 	heightAdvancedAt time.Time
 	// announcedHeight is that of the highest verified header that came in a frame without a reply.
 	announcedHeight uint64
-	// firstSessionAt is zero until an entry has accepted the phone, and firstDeferralAt until a validator has deferred it.
-	firstSessionAt, firstDeferralAt time.Time
+	// firstSessionAt is zero until an entry has accepted the phone, and firstResponseAt until any validator has answered or deferred a request.
+	firstSessionAt, firstResponseAt time.Time
 	// workingSince is the result of GetWorkingSince.
 	workingSince time.Time
 	// hasUnprovenSession is set from the first acknowledgement of a session until that of an onion.

@@ -44,7 +44,7 @@ func (c *Connection) handleDeferral(now time.Time, data []byte) bool {
 
 func (c *Connection) recordDeferral(now time.Time, linkKey chain.Key, from endpoint) {
 	state, interval := &c.entries, c.genesis.Parameters.BlockInterval
-	c.firstDeferralAt = gridtimer.Earliest(c.firstDeferralAt, now)
+	c.firstResponseAt = gridtimer.Earliest(c.firstResponseAt, now)
 	if state.deferredSince.IsZero() || now.Sub(state.deferredAt) >= congestedSlots*interval {
 		state.deferredSince = now
 	}

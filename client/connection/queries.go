@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/base/gridtimer"
 	"github.com/bilvana/mixledger/internal/chain"
 	"github.com/bilvana/mixledger/internal/transport/phonelink"
 )
@@ -97,6 +98,7 @@ func (c *Connection) handleStatusResponse(now time.Time, data []byte) bool {
 	for index, query := range state.statusQueries {
 		if status, matches := query.request.ReadResponse(data); matches {
 			state.statusQueries = slices.Delete(state.statusQueries, index, index+1)
+			c.firstResponseAt = gridtimer.Earliest(c.firstResponseAt, now)
 			c.handleStatus(now, query, status)
 			return true
 		}

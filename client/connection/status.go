@@ -24,7 +24,7 @@ type Status struct {
 	UsesFallback     bool
 	NetworkTime      time.Time
 	ResumesAt        time.Time
-	// FirstAnswerAt is the local time at which a validator first accepted or deferred this Connection. It is zero without a session.
+	// FirstAnswerAt is the local time at which a validator first accepted this Connection, deferred it or told it its status. It is zero without a session.
 	FirstAnswerAt time.Time
 	Height        uint64
 	RTT, Lead     time.Duration
@@ -69,7 +69,7 @@ func (c *Connection) GetStatus() Status {
 	status := Status{Height: c.lightClient.Header().Height, PathHealth: c.replies.computeHealth(), Usage: c.usage}
 	status.NeedsUpdate = c.lightClient.NeedsUpdate()
 	if current := state.current; current != nil {
-		status.FirstAnswerAt = gridtimer.Earliest(c.firstSessionAt, c.firstDeferralAt)
+		status.FirstAnswerAt = gridtimer.Earliest(c.firstSessionAt, c.firstResponseAt)
 		status.Connected, status.Entry = c.socket != nil && state.mode != searchBackups, int(current.entry)
 		status.NetworkTime, status.RTT = current.ToNetworkTime(now.Add(-c.sendDelay/2)), max(current.RTT()-c.sendDelay, 0)
 		status.UsesFallback, status.IsOverloaded = current.endpoint.isFallback, status.Connected && current.share.IsPartial()

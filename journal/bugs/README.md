@@ -136,6 +136,7 @@ Each file records one fault: how it showed, its cause, and the fix with its test
 
 ## The delay after an outage
 
+- [A cold start still held payments for up to an hour](full-entry-sends-no-deferral.md)
 - [Skipped slots counted as the phone's outage](turns-count-as-outage.md)
 - [A first session with a backup did not record a slow clock](backup-session-loses-clock-lag.md)
 - [A brief outage delayed a payment by up to an hour](brief-outage-delays-an-hour.md)
