@@ -185,6 +185,7 @@ Each file records one fault: how it showed, its cause, and the fix with its test
 
 - [A renamed list, a restored phone or an upgrade paid a debt twice](repeat-check-by-name.md)
 - [The review promised what the payment did not do](review-differs-from-payment.md)
+- [A wallet paid a row that a conditional colour or a text box had cancelled](unread-marks-need-no-total.md)
 - [One ID crashed the wallet, which never opened again](order-id-zero.md)
 - [A paid ID was said to have moved no money](pruned-conflict-called-unpaid.md)
 - ["Already paid" stood beside an amount that was not paid](already-paid-amount.md)

@@ -143,6 +143,24 @@ func TestDecimalCommaBeforeACountColumnIsRefused(t *testing.T) {
 	}
 }
 
+func TestConditionalColourOrTextBoxNeedsAStatedTotal(t *testing.T) {
+	for name, edit := range map[string]func(*excelize.File) error{
+		"nothing": func(*excelize.File) error { return nil },
+		"colour": func(file *excelize.File) error {
+			style, err := file.NewConditionalStyle(&excelize.Style{Font: &excelize.Font{Color: "FF0000"}})
+			rules := []excelize.ConditionalFormatOptions{{Type: "formula", Criteria: "Other!A1", Format: &style}}
+			return errors.Join(err, file.SetConditionalFormat("Week 1", "A2:B9", rules))
+		},
+		"text box": func(file *excelize.File) error {
+			return file.AddShape("Week 1", &excelize.Shape{Cell: "D2", Type: "rect", Paragraph: []excelize.RichTextRun{{Text: "row 2 is cancelled"}}})
+		},
+	} {
+		if list, err := ReadList(editWorkbook(t, edit), testOptions); err != nil || list.NeedsTotal() != (name != "nothing") {
+			t.Errorf("with %s the list is %+v, and the error %v", name, list, err)
+		}
+	}
+}
+
 func TestCommentOnAPaymentIsRefused(t *testing.T) {
 	for cell, expected := range map[string]string{"C1": "total 5.00.", "C2": "row 2: a cell has a comment", "A2": "row 2: a cell has a comment"} {
 		requireResult(t, cell, editWorkbook(t, func(file *excelize.File) error {

@@ -22,6 +22,22 @@ func (r *listReader) checkComments() error {
 	return err
 }
 
+// noteUnreadMarks makes a wallet's user state the total of a worksheet that may mark rows in a way that is not read.
+func (r *listReader) noteUnreadMarks() error {
+	table := r.layout.table
+	if table.HasConditionalFormat() {
+		r.addOutsideText("a conditional format, whose colours are not read")
+	}
+	if table.HasTextBox == nil {
+		return nil
+	}
+	hasTextBox, err := table.HasTextBox()
+	if hasTextBox {
+		r.addOutsideText("a text box, whose text is not read")
+	}
+	return err
+}
+
 // checkMergedRanges refuses each range that hides an account or an amount.
 func (r *listReader) checkMergedRanges() {
 	for _, merged := range r.layout.table.ListMergedRanges() {

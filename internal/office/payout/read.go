@@ -74,7 +74,7 @@ func ReadList(data []byte, options Options) (*List, error) {
 	if err := reader.collectRecords(); err != nil {
 		return nil, err
 	}
-	if err := reader.checkComments(); err != nil {
+	if err := cmp.Or(reader.checkComments(), reader.noteUnreadMarks()); err != nil {
 		return nil, err
 	}
 	reader.checkMergedRanges()

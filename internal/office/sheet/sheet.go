@@ -112,10 +112,15 @@ type Table struct {
 	text           []byte                // CSV only
 	// ListCommentedRows returns the row number of each comment. It is nil for CSV.
 	ListCommentedRows func() ([]int, error)
-	ranges            *worksheetRanges // worksheet only
+	// HasTextBox reports whether a drawing on the worksheet has text. It is nil for CSV.
+	HasTextBox func() (bool, error)
+	ranges     *worksheetRanges // worksheet only
 }
 
-type worksheetRanges struct{ merged, conditionallyStruck []Range }
+type worksheetRanges struct {
+	merged, conditionallyStruck []Range
+	hasConditionalFormat        bool
+}
 
 // Range is a rectangle of cells. It includes both ends, and has row numbers and column indexes like Row.
 type Range struct{ FirstRow, LastRow, FirstColumn, LastColumn int }
@@ -137,6 +142,9 @@ func (t Table) ListConditionallyStruckRanges() []Range {
 	}
 	return t.ranges.conditionallyStruck
 }
+
+// HasConditionalFormat reports whether a condition can change the look of any cell. It needs a whole iteration of Rows.
+func (t Table) HasConditionalFormat() bool { return t.ranges != nil && t.ranges.hasConditionalFormat }
 
 // IsWorkbook reports whether data starts like an XLSX or XLS file.
 func IsWorkbook(data []byte) bool {

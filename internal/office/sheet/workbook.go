@@ -78,6 +78,7 @@ func listWorksheets(data []byte) ([]Table, error) {
 	for index, id := range relationshipIDs {
 		tables[index].ranges = new(worksheetRanges)
 		tables[index].ListCommentedRows = func() ([]int, error) { return book.listCommentedRows(partNames[id]) }
+		tables[index].HasTextBox = func() (bool, error) { return book.hasTextBox(partNames[id]) }
 		if tables[index].Rows = book.iterateRows(partNames[id], tables[index].ranges); tables[index].Hidden {
 			tables[index].Rows = func(func(Row, error) bool) {}
 		}
@@ -94,18 +95,36 @@ func resolveTarget(directory string, attributes []byte) string {
 	return path.Join(directory, name)
 }
 
-func (w *workbook) listCommentedRows(worksheetPart string) (rows []int, err error) {
+// findRelatedPart returns the name of the part that worksheetPart has under relationshipType, or nothing.
+func (w *workbook) findRelatedPart(worksheetPart, relationshipType string) (relatedPart string, err error) {
 	directory, name := path.Split(worksheetPart)
-	relationshipsPart, commentsPart := path.Join(directory, "_rels", name+".rels"), ""
+	relationshipsPart := path.Join(directory, "_rels", name+".rels")
 	if w.parts[strings.ToLower(relationshipsPart)] == nil {
-		return nil, nil
+		return "", nil
 	}
 	err = w.scanPart(relationshipsPart, startHandler(func(_, attributes []byte) error {
-		if path.Base(getAttributeText(attributes, "Type")) == "comments" {
-			commentsPart = resolveTarget(directory, attributes)
+		if path.Base(getAttributeText(attributes, "Type")) == relationshipType {
+			relatedPart = resolveTarget(directory, attributes)
 		}
 		return nil
 	}))
+	return relatedPart, err
+}
+
+func (w *workbook) hasTextBox(worksheetPart string) (hasText bool, err error) {
+	drawingPart, err := w.findRelatedPart(worksheetPart, "drawing")
+	if err != nil || w.parts[strings.ToLower(drawingPart)] == nil {
+		return false, err
+	}
+	err = w.scanPart(drawingPart, startHandler(func(name, _ []byte) error {
+		hasText = hasText || string(name) == "t"
+		return nil
+	}))
+	return hasText, err
+}
+
+func (w *workbook) listCommentedRows(worksheetPart string) (rows []int, err error) {
+	commentsPart, err := w.findRelatedPart(worksheetPart, "comments")
 	if err != nil || commentsPart == "" {
 		return nil, err
 	}

@@ -130,6 +130,7 @@ func (s *rowScanner) startElement(name, attributes []byte) error {
 	case "conditionalFormatting":
 		s.conditionalRanges, s.hasStrikingRule, s.effects = bytes.Clone(getAttribute(attributes, "sqref")), false, textEffects{}
 	case "cfRule":
+		s.ranges.hasConditionalFormat = true
 		struck := s.book.styles.struckDifferentials
 		if id, err := strconv.Atoi(string(getAttribute(attributes, "dxfId"))); err == nil && id >= 0 && id < len(struck) && struck[id] {
 			s.hasStrikingRule = true
