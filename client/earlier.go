@@ -50,7 +50,6 @@ type comparison struct {
 	// isShown holds the rows that have been compared, which the history and the log may both have.
 	isShown map[shownRow]bool
 
-	window                                                    time.Duration
 	needsReading, hasGap                                      bool
 	cancelledCount, heldCount, payoutRowCount, dismissedCount int
 }
@@ -88,7 +87,7 @@ func (e *orderEntry) compareWithEarlier(planned *attempt, order Order, logged []
 	c.checkCompleteness(e.paidLog, e.history.config.Offline)
 	// The entries that the wallet has read replace the ledger's memory, if they hold all that the order can repeat.
 	isWhollyRead := c.laterIndex > 0 && c.laterIndex != math.MaxUint64 && c.existing == nil || order.ContinuesLatestList && c.previous == nil
-	if c.IsList && isWhollyRead && !c.hasGap && !e.paidLog.needsReading(ComparisonWindow, true) {
+	if c.IsList && isWhollyRead && !c.hasGap && !e.paidLog.needsReading(true) {
 		c.Since = max(c.Since, e.paidLog.getEnd())
 	}
 	return c
@@ -194,9 +193,8 @@ func (c *comparison) isLater(other *orderbook.PastOrder, old orderbook.Row) bool
 	return other.Number >= c.GetFirstNumber()
 }
 
-// classifyRow returns the question that old, a row of other, raises about row, which has the same recipient. isDistinct
-// says that the user has already told other from the order.
-func (c *comparison) classifyRow(row, old orderbook.Row, other *orderbook.PastOrder, age time.Duration, isDistinct bool) Question {
+// classifyRow returns the question that old, a row of other, raises about row, which has the same recipient.
+func (c *comparison) classifyRow(row, old orderbook.Row, other *orderbook.PastOrder, age time.Duration) Question {
 	isCancelled, isSameAmount := old.Status == orderbook.StatusCancelled, old.Amount == row.Amount
 	switch {
 	case !old.MayHaveSettledDebt() || len(c.PayoutID) > 0 && other.IsUnderPayout(old): // Approvers decide between payouts.
@@ -204,7 +202,7 @@ func (c *comparison) classifyRow(row, old orderbook.Row, other *orderbook.PastOr
 		c.usesPromise && other.HasOtherKey && isSameAmount,
 		c.order.MayBeRerun && age < RepeatWindow && isSameAmount && !isCancelled:
 		return QuestionPayAgain
-	case age >= ComparisonWindow || isDistinct || c.isAttempted[row.Recipient] || c.order.isSale:
+	case age >= ComparisonWindow || c.isAttempted[row.Recipient] || c.order.isSale:
 	case c.IsList && other.IsList, (c.IsList || other.IsList) && isSameAmount && !isCancelled:
 		return QuestionIsNew
 	}
@@ -213,13 +211,6 @@ func (c *comparison) classifyRow(row, old orderbook.Row, other *orderbook.PastOr
 
 // compareGroup takes the parts of one other order, newest first.
 func (c *comparison) compareGroup(group []*orderbook.PastOrder) {
-	isShared := func(old orderbook.Row) bool {
-		return c.isAttempted[old.Recipient] && old.Status == orderbook.StatusConfirmed
-	}
-	isDistinct := c.previous != nil && group[0].ID != nil &&
-		slices.ContainsFunc(group, func(other *orderbook.PastOrder) bool {
-			return other.IsList && slices.ContainsFunc(other.Rows, isShared)
-		})
 	earlier := EarlierPayment{Key: group[0].Key, Time: group[len(group)-1].CreatedAt, IsList: group[0].IsList}
 	if earlier.Key == "" && earlier.IsList && group[0].ID != nil {
 		earlier.Key = orderbook.FormatListKey(group[0].ID)
@@ -233,7 +224,7 @@ func (c *comparison) compareGroup(group []*orderbook.PastOrder) {
 			}
 			isRaised := false
 			for _, index := range indexes {
-				if question := c.classifyRow(c.Rows[index], old, other, age, isDistinct); question != "" {
+				if question := c.classifyRow(c.Rows[index], old, other, age); question != "" {
 					c.raiseQuestion(question)
 					c.isQuestioned[index], isRaised = c.isQuestioned[index] || old.Status != orderbook.StatusCancelled, true
 				}
@@ -370,26 +361,24 @@ func (c *comparison) countRefusals() {
 // checkCompleteness decides whether a payment that the wallet does not know could change the question. The order then
 // waits for the log to read it, or the plan has a gap.
 func (c *comparison) checkCompleteness(log *paidLog, isOffline bool) {
-	order, isFirst := c.order, c.previous == nil
-	// Another wallet may have made the first attempt, and an entry that is not read may show that.
-	mayFollowEntries := !isFirst && (c.laterIndex != math.MaxUint64 || c.previous.Since < log.book.UnknownEnd)
+	order, isFirst, book := c.order, c.previous == nil, log.book
 	isNewList, isRerun := c.IsList && isFirst, order.MayBeRerun && isFirst && !order.isSale
-	// An answer that was given in advance covers what is not read. One that was given to a plan covers only that plan.
-	// A Retry may be that of another wallet's list, about which IsRepeat says nothing.
-	mayBeOtherList := c.isRetry && !order.IsKeyNew && (log.book.UnknownEnd > 0 || !log.book.Synchronized)
-	isAnswered := order.PlanDigest == "" && (isNewList && order.IsRepeat && !mayBeOtherList || !c.IsList && order.PaysAgain)
-	if c.window = ComparisonWindow; isRerun && !c.usesPromise {
-		c.window = RepeatWindow
-	}
-	if log.needsReading(c.window, c.IsList) && (isNewList || !isOffline) {
-		c.needsReading = c.usesPromise || (mayFollowEntries || isRerun || isNewList) && !isAnswered
+	if log.needsReading(c.IsList) && (isNewList || !isOffline) {
+		// Pay with a chosen key is how a program says that the debt is new. A user's order may repeat another wallet's.
+		mayRepeatOtherWallet := (isRerun || c.isRetry && !order.IsKeyNew && !order.isSale) && (book.UnknownEnd > 0 || !book.Synchronized)
+		// The first attempt may be another wallet's, or precede payments that an earlier release has pruned.
+		mayFollowEntries := !isFirst && (c.laterIndex != math.MaxUint64 || c.previous.Since < book.UnknownEnd)
+		// An answer that was given in advance covers what is not read. One that was given to a plan covers only that plan.
+		isAnswered := order.PlanDigest == "" && (isNewList && order.IsRepeat && !mayRepeatOtherWallet || !c.IsList && order.PaysAgain)
+		c.needsReading = c.usesPromise || (mayRepeatOtherWallet || mayFollowEntries || isNewList) && !isAnswered
 		return
 	}
-	gapEnd := log.findGapEnd(c.window)
+	gapEnd := log.findGapEnd(ComparisonWindow)
 	switch {
-	case isRerun && gapEnd > 0, !isFirst && (gapEnd > c.laterIndex || log.DroppedNumber > c.GetFirstNumber() && c.existing != nil):
+	case isRerun && log.findGapEnd(RepeatWindow) > 0,
+		!isFirst && (gapEnd > c.laterIndex || log.DroppedNumber > c.GetFirstNumber() && c.existing != nil):
 		c.hasGap, c.question = true, QuestionPayAgain
-	case isNewList && (gapEnd > 0 || log.getProvenTime().Sub(log.DroppedAt) < c.window):
+	case isNewList && (gapEnd > 0 || log.getProvenTime().Sub(log.DroppedAt) < ComparisonWindow):
 		c.hasGap = true
 		c.raiseQuestion(QuestionIsNew)
 	}

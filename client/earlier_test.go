@@ -125,6 +125,22 @@ func TestEditThatPaysMoreThanTheListIsQuestioned(t *testing.T) {
 	})
 }
 
+func TestRestoredWalletReadsItsListsBeforeARetryOfASinglePayment(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		n.connectPhone(0, lossless).payAndConfirm("week", buildList(2, 5)...)
+		n.restoreFromPhrase(0).expectQuestion(Order{Key: "invoice", Outputs: buildList(1, 5)}, true, ErrMayBePaid, 5)
+	})
+}
+
+func TestFileUnderAnotherListsKeyIsQuestioned(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone := n.connectPhone(0, lossless)
+		phone.payAndConfirm("week 1", buildList(3, 5)...)
+		phone.payAndConfirm("week 2", buildList(2, 5)...)
+		phone.expectQuestion(Order{Key: "week 2", Outputs: buildList(3, 5)}, true, ErrMayBePaid, 5)
+	})
+}
+
 func TestConsentAppliesOnlyToItsPlan(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone, order := n.connectPhone(0, lossless), Order{Key: "week 2", Outputs: buildList(2, 5)}
@@ -213,7 +229,7 @@ func TestRowsThatAnEarlierReleasePaidAreQuestionedUnderTheKeyOfTheirRetry(t *tes
 		n.executeAndWait(n.signV4(0, rows[1:]...))
 		n.UpgradeFormat()
 		n.restoreFromPhrase(0).settle((*Client).Pay, Order{Key: "random", Outputs: rows[:1], IsList: true, IsKeyNew: true})
-		n.restoreFromPhrase(0).expectQuestion(Order{Key: "random", Outputs: rows}, true, ErrRepeatsLatestList, 10)
+		n.restoreFromPhrase(0).expectQuestion(Order{Key: "random", Outputs: rows}, true, ErrMayBePaid, 10)
 	})
 }
 

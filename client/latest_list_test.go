@@ -125,6 +125,9 @@ func TestInterruptedListIsFinishedOrRepeatedUnderAnotherKey(t *testing.T) {
 					phone.expectLatestListError(order, len(rows), false)
 					if order.IsRepeat = isRepeat; !isRepeat {
 						order = phone.continueList(order)
+						_, err := phone.Pay(order)
+						n.expectError(err, ErrMayBePaid) // The week before has paid the rows that the lost phone never sent.
+						order.IsRepeat = true
 					}
 					phone.start().settle((*Client).Pay, order)
 					expected := uint64(2000)

@@ -36,9 +36,9 @@ type readingState struct {
 type paidLogRecord struct {
 	Reading readingState            `json:"reading,omitzero"`
 	Reader  orderbook.HistoryReader `json:"history_reader,omitzero"`
-	// Window is the age up to which an order has asked for the entries, or 0. NeedsTakeover makes that wait for the takeover.
-	Window        time.Duration `json:"history_window_ns,omitempty"`
-	NeedsTakeover bool          `json:"history_needs_takeover,omitempty"`
+	// IsRequested is set once an order has asked for the entries. NeedsTakeover makes that wait for the takeover.
+	IsRequested   bool `json:"history_requested,omitempty"`
+	NeedsTakeover bool `json:"history_needs_takeover,omitempty"`
 	// HasPaidLog is false in the account of release 0.5.0 or earlier, which logged no pruned order. Those had numbers below
 	// UnloggedNumber, and entries below the index UnloggedEnd.
 	HasPaidLog     bool   `json:"paid_log,omitempty"`
@@ -171,9 +171,9 @@ func (l *paidLog) countUnread(window time.Duration) uint64 {
 	return l.Reader.Cursor.Count
 }
 
-// canReadFurther reports whether the log lacks entries within window that an exit may still supply.
-func (l *paidLog) canReadFurther(window time.Duration) bool {
-	return l.countUnread(window) > 0 && !l.isAbandoned && !l.Reader.IsAtLimit()
+// canReadFurther reports whether the log lacks recent entries that an exit may still supply.
+func (l *paidLog) canReadFurther() bool {
+	return l.countUnread(ComparisonWindow) > 0 && !l.isAbandoned && !l.Reader.IsAtLimit()
 }
 
 // findGapEnd returns 1 + the index of the newest entry within window that the log lacks, or 0.
@@ -184,25 +184,25 @@ func (l *paidLog) findGapEnd(window time.Duration) uint64 {
 	return l.countUnread(window)
 }
 
-// needsReading reports whether the log is not yet as complete within window as it can be. With needsTakeover it is not
+// needsReading reports whether the log is not yet as complete as it can be. With needsTakeover it is not
 // complete while another wallet can still pay.
-func (l *paidLog) needsReading(window time.Duration, needsTakeover bool) bool {
-	return l.canReadFurther(window) || needsTakeover && (l.book.IsTakingOver() || !l.book.Synchronized) || l.book.IsTakingOver() && !l.book.Synchronized
+func (l *paidLog) needsReading(needsTakeover bool) bool {
+	return l.canReadFurther() || needsTakeover && (l.book.IsTakingOver() || !l.book.Synchronized) || l.book.IsTakingOver() && !l.book.Synchronized
 }
 
 // requestReading starts or resumes the reading for which needsReading has returned true.
-func (l *paidLog) requestReading(window time.Duration, needsTakeover bool) {
-	l.Window, l.NeedsTakeover, l.Reading.IsActive = max(l.Window, window), l.NeedsTakeover || needsTakeover, true
+func (l *paidLog) requestReading(needsTakeover bool) {
+	l.IsRequested, l.NeedsTakeover, l.Reading.IsActive = true, l.NeedsTakeover || needsTakeover, true
 	l.batch.stageAccount()
 }
 
 func (l *paidLog) isReading() bool {
-	return l.Window > 0 && l.needsReading(l.Window, l.NeedsTakeover) && !l.book.IsReplaced
+	return l.IsRequested && l.needsReading(l.NeedsTakeover) && !l.book.IsReplaced
 }
 
 // canRequestPage reports whether the next page, or the statement before the first, can be requested.
 func (l *paidLog) canRequestPage() bool {
-	return l.Window > 0 && l.canReadFurther(l.Window) && !l.book.IsReplaced
+	return l.IsRequested && l.canReadFurther() && !l.book.IsReplaced
 }
 
 // getCursor returns ledger.Query.End for the next page, which is zero if a statement must come first.
@@ -244,7 +244,7 @@ func (l *paidLog) countPageRequest() {
 	case l.Reading.RequestCount == pageTimeoutPackets:
 		l.Reader.Cursor = l.Reader.PreviousCursor
 	case l.Reading.RequestCount >= 2*pageTimeoutPackets:
-		l.Reading.RequestCount, l.Window, l.isAbandoned = 0, 0, true
+		l.Reading.RequestCount, l.IsRequested, l.isAbandoned = 0, false, true
 	}
 	l.batch.stageAccount()
 }

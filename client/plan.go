@@ -57,7 +57,7 @@ type Plan struct {
 	Digest string `json:"digest,omitempty"`
 }
 
-// LatestListError reports a list whose Plan has QuestionIsNew. For a new list, repeat the order with IsRepeat. For an
+// LatestListError reports a list under a new key whose Plan has QuestionIsNew. For a new list, repeat the order with IsRepeat. For an
 // earlier one, use Key, or ContinuesLatestList if Key is empty. It matches ErrRepeatsLatestList.
 type LatestListError struct {
 	// Key and CreatedAt are the Key and the Time of the only list in Plan.Earlier. They are zero if it has several or none.
@@ -220,14 +220,14 @@ func (e *orderEntry) checkAttempt(planned *attempt, order Order) error {
 	case e.book.IsForgotten(planned.Order):
 		return ErrKeyMayBeForgotten
 	case compared.needsReading:
-		return e.startReading(compared.window, planned.IsList)
+		return e.startReading(planned.IsList)
 	case order.PlanDigest != "" && order.PlanDigest != e.describeAttempt(planned).Digest:
 		return ErrPlanChanged
 	case order.ContinuesLatestList && (compared.hasGap || planned.previous == nil && compared.dismissedCount == 0):
 		return ErrNoLatestList
 	case compared.question == "" || order.PaysAgain || compared.question == QuestionIsNew && order.IsRepeat:
 		return nil
-	case compared.question == QuestionIsNew && planned.IsList:
+	case compared.question == QuestionIsNew && planned.IsList && planned.previous == nil:
 		list := compared.findOnlyList()
 		return &LatestListError{list.Key, list.Time, len(compared.isQuestioned), compared.hasGap}
 	}
@@ -236,8 +236,8 @@ func (e *orderEntry) checkAttempt(planned *attempt, order Order) error {
 
 // startReading returns ErrReadingHistory, unless storage fails. A list waits for the takeover too, so that no other wallet
 // can pay it after the reading.
-func (e *orderEntry) startReading(window time.Duration, needsTakeover bool) error {
-	if e.paidLog.requestReading(window, needsTakeover); needsTakeover {
+func (e *orderEntry) startReading(needsTakeover bool) error {
+	if e.paidLog.requestReading(needsTakeover); needsTakeover {
 		e.hurryTakeover()
 	}
 	return cmp.Or(e.committer.commit(), ErrReadingHistory)

@@ -236,7 +236,7 @@ func TestWalletThatRelease4RestoredHasUnknownEntries(t *testing.T) {
 		phone = n.restoreFromPhrase(0)
 		order = phone.continueList(order)
 		_, err = phone.Retry(order)
-		n.expectError(err, ErrRepeatsLatestList)
+		n.expectError(err, ErrMayBePaid)
 		order.ContinuesLatestList = true
 		phone.settle((*Client).Retry, order)
 		n.ExpectSpent(0, 11+1+5+1000)

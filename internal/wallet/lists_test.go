@@ -46,7 +46,7 @@ func TestRepeatedListAsksBeforeItPaysAnAccountThatAnotherPaymentHasPaidSince(t *
 
 		// An attempt without the row does not make the wallet forget the other payment.
 		other := buildListOrder("list", 1, 4)
-		p.requireRefusal(other, KindRepeatedList)
+		p.requireRefusal(other, KindPaidSince)
 		other.IsRepeat = true
 		p.payOrder(other)
 		p.requireRefusal(corrected, KindPaidSince)
