@@ -155,7 +155,9 @@ func TestConditionalColourOrTextBoxNeedsAStatedTotal(t *testing.T) {
 			return file.AddShape("Week 1", &excelize.Shape{Cell: "D2", Type: "rect", Paragraph: []excelize.RichTextRun{{Text: "row 2 is cancelled"}}})
 		},
 	} {
-		if list, err := ReadList(editWorkbook(t, edit), testOptions); err != nil || list.NeedsTotal() != (name != "nothing") {
+		// Any other name of the worksheet needs a total by itself.
+		data := editWorkbook(t, func(file *excelize.File) error { return errors.Join(edit(file), file.SetSheetName("Week 1", "Sheet1")) })
+		if list, err := ReadList(data, testOptions); err != nil || list.NeedsTotal() != (name != "nothing") {
 			t.Errorf("with %s the list is %+v, and the error %v", name, list, err)
 		}
 	}
