@@ -6,6 +6,7 @@
 |---|---|---|
 | `TestEndToEndUpgradeUnderLoad` | After the validators had stopped, it counted the signed payments once. The last block had confirmed all of the load's, and a wallet signs only with its next packet | The load runs until a signed payment without an outcome is seen. The queued list is awaited too |
 | The same, for 0.2.0 | Its list was queued after the stop, but from 0.2.0 on a wallet signs only while it has a session. With 40 s between the two steps it never signed | The list is signed first, and its wallet paused, as for the later releases |
+| The same, for 0.1.0, with 15 processes for each core | The load ran for minutes, so each wallet had over 50 payments and pruned its oldest | That many may lack a status. The balances still count each payment once |
 | `TestRestartAdmitsNoReplayOfAnEarlyCohort` | A later cohort's packet was in flight at the restart, and was dropped within the test's 10 ms at six of ten phases of the timers' grid | Only the first cohort's packets reach the middle. It still requires exactly one drop |
 | `TestSlotFramesArePacedAndPauseWhileTheUplinkIsBusy` | The pacer counts from its last check of the uplink, up to a tick before the pause ends. It failed by 0.3 ms at one phase | The window has the same width, and starts a tick earlier |
 | `TestDelayedRequestDoesNotBlockTheRefreshAfterASale` | In 3 of 128 runs the random delay ended just before the sale, so the test's only call found an older query in progress. The page repeats that call | The test repeats it too, within the same six slots. It still fails if a delayed query blocks the refresh |

@@ -277,7 +277,15 @@ func upgradeUnderLoad(t *testing.T, s *site, old release) {
 	s.requireText(s.runCommand("restart show a"), fmt.Sprintf("latest completed restart: block %d\n", savedHeight+2))
 
 	s.waitUntil("every payment's confirmation", func() error {
-		if counts := p.countByStatus(); len(counts) != 1 || counts[client.StatusConfirmed] == 0 {
+		// On a slow machine the load outgrows a wallet's history. The balances below cover the payments that have left it.
+		counts, prunableCount := p.countByStatus(), 0
+		for _, ids := range p.ids {
+			prunableCount += max(0, len(ids)-client.DefaultHistoryLimit)
+		}
+		if counts[""] <= prunableCount {
+			delete(counts, "")
+		}
+		if len(counts) != 1 || counts[client.StatusConfirmed] == 0 {
 			return fmt.Errorf("payments are %v", counts)
 		}
 		return nil

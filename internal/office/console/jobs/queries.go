@@ -7,7 +7,6 @@ import (
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/office"
 	"github.com/bilvana/mixledger/internal/office/api"
-	"github.com/bilvana/mixledger/internal/office/console/records"
 )
 
 // A page makes the calls of this file itself, since it must not act on a guess about the ledger.
@@ -56,28 +55,4 @@ func (r *Runner) raiseAccountCount(count uint32) {
 	for known := r.accountCount.Load(); known < count && !r.accountCount.CompareAndSwap(known, count); {
 		known = r.accountCount.Load()
 	}
-}
-
-// unlinkUnopenedAccounts repairs the records of 0.5.0, whose imports linked accounts without asking the ledger.
-func (a *attempt) unlinkUnopenedAccounts(ctx context.Context) error {
-	var households []records.Household
-	listHouseholds := func(tx *records.Tx) (err error) {
-		households, err = tx.ListImportedHouseholdsFrom(a.accountCount.Load())
-		return err
-	}
-	if err := a.store.View(ctx, listHouseholds); err != nil || len(households) == 0 {
-		return err
-	}
-	if err := a.readAccountCount(ctx, a.session); err != nil {
-		return err
-	}
-	return a.store.Update(ctx, func(tx *records.Tx) error {
-		err := listHouseholds(tx)
-		for _, household := range households {
-			if err == nil {
-				err = tx.UnlinkAccount("", household)
-			}
-		}
-		return err
-	})
 }

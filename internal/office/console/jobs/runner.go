@@ -292,6 +292,9 @@ func (a *attempt) checkOffice(ctx context.Context) error {
 		err = a.unlinkUnopenedAccounts(ctx)
 	}
 	if err == nil {
+		err = a.unlinkContestedAccounts(ctx)
+	}
+	if err == nil {
 		err = a.reconcileRequests(ctx)
 	}
 	if err != nil {

@@ -6,6 +6,8 @@ import (
 	"github.com/bilvana/mixledger/internal/enrolment"
 )
 
+const foreignAccountProblem = "this phone holds an account that is not this household's"
+
 // Grant is the latest request of a household's phone. It is pending until it has a Code or a Problem.
 type Grant struct {
 	Household
@@ -67,10 +69,10 @@ func (t *Tx) AnswerGrants(grants []Grant) error {
 		return []any{grant.Account, grant.ID, grant.Blinded}
 	})
 	return errors.Join(err, executeEach(t, `UPDATE grants SET (code, problem) = (
-		SELECT iif(account IS ?1, ?2, ''), iif(account IS ?1 OR ?2 = '', ?3, 'this phone holds an account that is not this household''s')
+		SELECT iif(account IS ?1, ?2, ''), iif(account IS ?1 OR ?2 = '', ?3, ?6)
 		FROM households WHERE id = household_id
 	) WHERE household_id = ?4 AND blinded = ?5`, grants, func(grant Grant) []any {
-		return []any{grant.Account, grant.Code, grant.Problem, grant.ID, grant.Blinded}
+		return []any{grant.Account, grant.Code, grant.Problem, grant.ID, grant.Blinded, foreignAccountProblem}
 	}))
 }
 

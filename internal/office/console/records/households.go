@@ -34,6 +34,7 @@ type Household struct {
 const (
 	householdColumns = `id, reference, name, account, frozen_by, checked_at, checked_height`
 	selectHousehold  = `SELECT ` + householdColumns + ` FROM households `
+	lacksGrant       = `NOT EXISTS (SELECT 1 FROM grants WHERE household_id = id AND code != '')`
 )
 
 func (h *Household) listFields() []any {
@@ -114,25 +115,40 @@ func (t *Tx) SetFrozen(household Household, previousHeight uint64) error {
 
 // ListImportedHouseholdsFrom returns the households whose account is firstAccount or later, and was not proven by a grant.
 func (t *Tx) ListImportedHouseholdsFrom(firstAccount uint32) ([]Household, error) {
-	return queryRows(t, (*Household).listFields, selectHousehold+`WHERE account >= ?
-		AND NOT EXISTS (SELECT 1 FROM grants WHERE household_id = id AND code != '')`, firstAccount)
+	return queryRows(t, (*Household).listFields, selectHousehold+`WHERE account >= ? AND `+lacksGrant, firstAccount)
 }
 
-// UnlinkAccount logs that the account of household is not its own, and removes it with its grant. It also removes the
-// account's rows from the API's payouts that are not approved, and withdraws the unapproved requests that pay it.
+// ListContestingGrants returns the requests that 0.5.0 refused because the phone's account belonged to another household.
+func (t *Tx) ListContestingGrants() ([]Grant, error) {
+	return queryRows(t, (*Grant).listFields, selectGrant+`WHERE period IS NULL AND account IS NULL AND problem = ?`, foreignAccountProblem)
+}
+
+// ResolveContest deletes grant, one of ListContestingGrants whose phone holds account. It unlinks that account from a
+// household for which no grant has proven it.
+func (t *Tx) ResolveContest(grant Grant, account uint32) error {
+	holder, err := queryRow(t, (*Household).listFields, selectHousehold+`WHERE account = ? AND `+lacksGrant, account)
+	if err == nil {
+		err = t.UnlinkAccount("", holder)
+	} else if errors.Is(err, ErrNotFound) {
+		err = nil
+	}
+	return errors.Join(err, t.execute(`DELETE FROM grants WHERE household_id = ? AND blinded = ?`, grant.ID, grant.Blinded))
+}
+
+// UnlinkAccount logs that the account of household is not its own, and removes it with its grant and its unapproved rows.
 func (t *Tx) UnlinkAccount(userName string, household Household) error {
 	subject := fmt.Sprintf("account %s from household %s", ledger.FormatAccount(*household.Account), household.Reference)
 	return errors.Join(
-		t.withdrawRequestsOf(household, "stopped by the removal of "+subject),
-		t.execute(`DELETE FROM staged_rows WHERE account = ? AND payout_id IN (SELECT id FROM payouts WHERE checked_at = 0)`, *household.Account),
+		t.DiscardUnapprovedRows(household, "stopped by the removal of "+subject),
 		t.execute(`UPDATE jobs SET state = 'done', message = '' WHERE subject = ? AND state = 'failed'`, FormatHouseholdSubject(household.ID)),
 		t.execute(`DELETE FROM grants WHERE household_id = ?`, household.ID),
 		t.execute(`UPDATE households SET account = NULL, frozen_by = 0, checked_at = 0, checked_height = 0 WHERE id = ?`, household.ID),
 		t.LogEvent(userName, "unlinked", subject))
 }
 
-// withdrawRequestsOf withdraws the unapproved requests of household, and the payouts' that have a row for its account.
-func (t *Tx) withdrawRequestsOf(household Household, message string) error {
+// DiscardUnapprovedRows follows a change of whom the account of household belongs to. It deletes the API's unapproved
+// rows of that account, and withdraws with message the unapproved requests that pay it or move it to a new phone.
+func (t *Tx) DiscardUnapprovedRows(household Household, message string) error {
 	requests, err := queryRows(t, (*Request).listFields, selectRequest+`WHERE state IN ('draft', 'checking', 'waiting')
 		AND (payout_id IS NOT NULL OR household_id = ?)`, household.ID)
 	for _, request := range requests {
@@ -146,7 +162,7 @@ func (t *Tx) withdrawRequestsOf(household Household, message string) error {
 			err = errors.Join(err, t.UpdateRequest(request))
 		}
 	}
-	return err
+	return errors.Join(err, t.execute(`DELETE FROM staged_rows WHERE account = ? AND payout_id IN (SELECT id FROM payouts WHERE checked_at = 0)`, *household.Account))
 }
 
 // RenameHousehold stores the Reference and the Name of household.

@@ -13,6 +13,7 @@ import (
 	"github.com/bilvana/mixledger/internal/office"
 	"github.com/bilvana/mixledger/internal/office/console/page"
 	"github.com/bilvana/mixledger/internal/office/console/records"
+	"github.com/bilvana/mixledger/internal/office/payout"
 )
 
 // A lookup is logged before its result is shown, so one that cannot be logged shows nothing.
@@ -88,7 +89,10 @@ func (c *call) renameHousehold() error {
 			return err
 		}
 		change := fmt.Sprintf("%s, %q, to %s, %q", formatHousehold(household), household.Name, formatHousehold(renamed), renamed.Name)
-		return errors.Join(tx.RenameHousehold(renamed), c.logEvent(tx, "changed", change))
+		if household.Account != nil && payout.NormalizeReference(household.Reference) != payout.NormalizeReference(renamed.Reference) {
+			err = tx.DiscardUnapprovedRows(household, fmt.Sprintf("stopped, since %s is now %s", formatHousehold(household), renamed.Reference))
+		}
+		return errors.Join(err, tx.RenameHousehold(renamed), c.logEvent(tx, "changed", change))
 	})
 	if err != nil {
 		return err

@@ -54,6 +54,7 @@ func readRegister(data []byte, encodingName string) (rows []*importedRow, _ erro
 // readRegisterTable returns the rows below the header, which may follow a title.
 func readRegisterTable(table sheet.Table) (rows []*importedRow, _ error) {
 	var header []string
+	var aboveHeader *importedRow
 	for row, err := range table.Rows {
 		switch {
 		case err != nil:
@@ -63,12 +64,62 @@ func readRegisterTable(table sheet.Table) (rows []*importedRow, _ error) {
 		case header == nil:
 			if header, err = parseRegisterHeader(row); err != nil {
 				return nil, err
+			} else if header == nil && slices.ContainsFunc(row.Cells, isAccountOrCode) {
+				aboveHeader = &importedRow{number: row.Number, problem: errors.New("a household is above the header; move or delete it")}
+			} else if header != nil && aboveHeader != nil {
+				rows = append(rows, aboveHeader)
 			}
+		case table.Delimiter != 0 && slices.ContainsFunc(row.Cells, hasQuotedRow(table.Delimiter, len(header))):
+			rows = append(rows, &importedRow{number: row.Number, problem: errors.New(
+				"a quoted cell spans several lines and contains another row; remove the stray quotes, such as ditto marks")})
 		case row.Err != nil || slices.ContainsFunc(row.Cells, func(cell sheet.Cell) bool { return strings.TrimSpace(cell.Value) != "" }):
 			rows = append(rows, parseRegisterRow(header, row))
 		}
 	}
-	return rows, nil
+	if len(rows) == 0 {
+		return nil, nil
+	}
+	return rows, markRanges(table, header, rows)
+}
+
+func isAccountOrCode(cell sheet.Cell) bool {
+	_, code := enrolment.CutRequest(cell.Value)
+	_, err := identifier.ParseAccount(cell.Value)
+	return code != "" || err == nil
+}
+
+// hasQuotedRow returns a test for a cell of several lines with the delimiters of a whole row, which two stray quotes produce.
+func hasQuotedRow(delimiter rune, columnCount int) func(sheet.Cell) bool {
+	return func(cell sheet.Cell) bool {
+		return strings.Contains(cell.Value, "\n") && strings.Count(cell.Value, string(delimiter)) >= columnCount-1
+	}
+}
+
+// markRanges gives a problem to the first of rows in each range of table that may cancel it or hide one of its values.
+func markRanges(table sheet.Table, header []string, rows []*importedRow) error {
+	markFirst := func(firstRow, lastRow int, message string) {
+		index, _ := slices.BinarySearchFunc(rows, firstRow, func(row *importedRow, number int) int { return cmp.Compare(row.number, number) })
+		if index < len(rows) && rows[index].number <= lastRow {
+			rows[index].problem = errors.New(message)
+		}
+	}
+	for _, struck := range table.ListConditionallyStruckRanges() {
+		markFirst(struck.FirstRow, struck.LastRow, "a conditional format can strike rows through, so some may be cancelled; delete those, and remove the format")
+	}
+	for _, merged := range table.ListMergedRanges() {
+		names := header[min(merged.FirstColumn, len(header)):min(merged.LastColumn+1, len(header))]
+		if slices.ContainsFunc(names, func(name string) bool { return slices.Contains(registerColumns, name) }) {
+			markFirst(merged.FirstRow, merged.LastRow, "a merged cell can hide a value; unmerge the cells")
+		}
+	}
+	if table.ListCommentedRows == nil {
+		return nil
+	}
+	numbers, err := table.ListCommentedRows()
+	for _, number := range numbers {
+		markFirst(number, number, "a cell has a comment, which may cancel or change the row; delete the row, or the comment")
+	}
+	return err
 }
 
 // parseRegisterHeader returns the names of the columns, or nil if row is not the header.

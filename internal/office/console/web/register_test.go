@@ -8,6 +8,7 @@ import (
 
 	"github.com/xuri/excelize/v2"
 
+	"github.com/bilvana/mixledger/internal/office/api/apitest"
 	"github.com/bilvana/mixledger/internal/office/console/records"
 )
 
@@ -46,7 +47,17 @@ func TestRegisterIsReadAsItsAuthorSeesIt(t *testing.T) {
 			"struck through":       buildWorkbook(t, setStyle("B2", "B2", &excelize.Style{Font: &excelize.Font{Strike: true}}), outdated),
 			"row is hidden":        buildWorkbook(t, func(file *excelize.File) error { return file.SetRowVisible("Sheet1", 2, false) }, outdated),
 			"account is hidden":    buildWorkbook(t, func(file *excelize.File) error { return file.SetColVisible("Sheet1", "C", false) }, outdated),
-			"two columns":          "household,name,account,Account\nH-0,Amal,100105,100008\n",
+			"merged cell":          buildWorkbook(t, func(file *excelize.File) error { return file.MergeCell("Sheet1", "B2", "C2") }, outdated),
+			"has a comment": buildWorkbook(t, func(file *excelize.File) error {
+				return file.AddComment("Sheet1", excelize.Comment{Cell: "A2", Text: "moved away"})
+			}, outdated),
+			"conditional format": buildWorkbook(t, func(file *excelize.File) error {
+				id, err := file.NewConditionalStyle(&excelize.Style{Font: &excelize.Font{Strike: true}})
+				return errors.Join(err, file.SetConditionalFormat("Sheet1", "A2:C9", []excelize.ConditionalFormatOptions{{Type: "formula", Criteria: "$D2=1", Format: &id}}))
+			}, outdated),
+			"ditto marks":      "household,name,village,account\nH-0,Amal,\",100008\nH-1,Omar,\",100105\n",
+			"above the header": "H-1,Omar,100105\nhousehold,name,account\nH-0,Amal,100008\n",
+			"two columns":      "household,name,account,Account\nH-0,Amal,100105,100008\n",
 		} {
 			s.requireRefusal(expected, "registrar", "/imports", "file", file)
 		}
@@ -162,5 +173,36 @@ func TestSettlementWithAHiddenColumnIsRefused(t *testing.T) {
 		rows := [][]any{{"account", "amount", "reference", "name", "bank account", "new bank account"}, {"100008", 10, "INV-1", "Bakery", "OLD 1", "NEW 1"}}
 		file := buildWorkbook(t, func(file *excelize.File) error { return file.SetColVisible("Sheet1", "E", false) }, rows)
 		s.requireRefusal(`hidden column E "bank account"`, "finance", "/settlements", "name", "shops", "file", file, "rows", "1", "total", "10 XTS")
+	})
+}
+
+func TestCorrectedReferenceDropsTheRowThatNamedIt(t *testing.T) {
+	runSite(t, 1, func(_ *testing.T, s *site) {
+		s.importHouseholds(1)
+		client := s.startAPIClient()
+		client.callOperation("createPayout", nil, "name", "w1")
+		client.callOperation("setRows", buildRows("H-0", "10"), "name", "w1").require(http.StatusOK)
+		s.submitForm("registrar", "/households/1", "reference", "h-0", "name", "Amal")
+		client.callOperation("listRows", nil, "name", "w1").require(http.StatusOK, "100008")
+		s.submitForm("registrar", "/households/1", "reference", "H-8", "name", "Amal")
+		client.callOperation("submitPayout", object{"row_count": 1, "total": "10", "currency": "XTS"}, "name", "w1").require(http.StatusUnprocessableEntity)
+	})
+}
+
+func TestStoredLinkThatAnotherPhoneContestsIsRemoved(t *testing.T) {
+	runSite(t, 1, func(_ *testing.T, s *site) {
+		s.importHouseholds(1)
+		s.update(func(tx *records.Tx) error { // Release 0.5.0 stored no period.
+			household, key := &records.Household{Reference: "K-7", Name: "Gita"}, apitest.DerivePublicKey(0)
+			_, err := tx.SaveHouseholds([]*records.Household{household})
+			grants := []records.Grant{{Household: *household, AccountKey: key[:], Blinded: []byte{1}}}
+			err = errors.Join(err, tx.RequestGrants(0, grants))
+			grants[0].Account, grants[0].Code = new(uint32(0)), "grant"
+			return errors.Join(err, tx.AnswerGrants(grants))
+		})
+		s.submitForm("finance", "/funds/check")
+		s.requirePage("registrar", "/households/1", "Account none yet")
+		s.submitForm("registrar", "/households/2/renew", "code", s.buildPhoneCode(0))
+		s.requirePage("registrar", "/households/2", "Account 100008")
 	})
 }
