@@ -8,4 +8,4 @@
 
 **Fix.** `wallet run` ignores the signal, and prints notifications through the queue that a validator's log uses. A notification that nobody reads is lost, and the exit status later says so.
 
-**Test.** `TestWalletOutlivesTheReaderOfItsOutput` in `test/office`.
+**Test.** `TestEndToEndWalletOutlivesTheReaderOfItsOutput` in `test/office`.

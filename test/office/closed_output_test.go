@@ -13,7 +13,7 @@ import (
 )
 
 // The address of the page is the first write to the closed pipe, as a notification of money would be.
-func TestWalletOutlivesTheReaderOfItsOutput(t *testing.T) {
+func TestEndToEndWalletOutlivesTheReaderOfItsOutput(t *testing.T) {
 	t.Parallel()
 	m := startNetwork(t, 3, 2, getFastParameters())
 	m.createFundedWallet("phone", 0)
