@@ -80,6 +80,7 @@ func (b *Book) ApplyProof(proof Proof) Result {
 	b.reviewForgotten(proof.Packet)
 	if b.IsReplaced {
 		b.abandonQueued() // Also if the wallet continues, since the other one may have paid those debts.
+		b.foldSettled()   // The proof may be older than the own entries.
 		b.IsReplaced = !b.hasHighestSequence()
 	}
 	b.state.Set(b.getSigningState(), proof.Packet)

@@ -64,7 +64,7 @@ func (f *paymentFlags) followPayment(ctx context.Context, command wallet.Command
 		return errors.Join(fmt.Errorf("the payment is a code; mixledger wallet status %[1]s prints it, and wallet send %[1]s sends it", wallet.QuoteText(summary.Key)), err)
 	case summary.Status == client.StatusHeld:
 		return errors.Join(newHeldError(summary.Key), err)
-	case summary.IsAbandoned:
+	case summary.IsAbandoned && reply.Health.IsReplaced:
 		return errors.Join(client.ErrReplaced, err)
 	case wallet.CheckForgotten(summary.Payment) != nil:
 		return errors.Join(wallet.CheckForgotten(summary.Payment), err)

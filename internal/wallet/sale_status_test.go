@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -127,4 +128,23 @@ func TestWalletThatCannotSendDoesNotSayThatItResends(t *testing.T) {
 	if refused.DescribeTokenExpiry() == "" {
 		t.Error("a refused token has no reminder")
 	}
+}
+
+func TestCopyThatContinuesIsNotCalledReplacedAndCanPayWhatItDismissed(t *testing.T) {
+	runPayer(t, func(t *testing.T, p *testPayer) {
+		other := openPayer(t, p.network, 2)
+		time.Sleep(time.Minute)
+		payDirectly(p.network, other.Session, "other", ledger.Output{Recipient: 2, Amount: 10})
+		requireNoError(t, other.Close())
+		must(p.Pay(Order{Key: "code", Outputs: []ledger.Output{{Recipient: 8, Amount: 1}}, IsCarried: true}))
+		must(p.Pay(Order{Key: "single", Outputs: []ledger.Output{{Recipient: 1, Amount: 1}}}))
+		reply := must(p.enterOrder(buildListOrder("list", 2, 3)))
+		time.Sleep(5 * time.Minute)
+		if summary := p.waitForReply(reply).SummarizePayment(); !summary.IsAbandoned || strings.Contains(summary.Detail, "replaced") {
+			t.Fatalf("the list is %+v, expected dismissed rows in an active wallet", summary)
+		}
+		p.requireRefusal(buildListOrder("again", 2, 3), KindRepeatedList)
+		p.payOrder(buildListOrder("again", 3))
+		p.expectPaid(1, 2, 3)
+	})
 }

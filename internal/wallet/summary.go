@@ -240,8 +240,10 @@ func (s Snapshot) describeFinalPayment(summary Summary, tally rowTally) Notice {
 	} else if tally.paidCount+tally.alreadyPaidCount == 0 && len(tally.reasons) > 1 {
 		addSentence("detail.see_rows")
 	}
-	if summary.IsAbandoned {
+	if summary.IsAbandoned && s.Health.IsReplaced {
 		addSentence("detail.abandoned")
+	} else if summary.IsAbandoned {
+		addSentence("detail.abandoned_active")
 	}
 	if summary.IsKeyOld && slices.Contains(tally.reasons, client.ReasonKeyMayBeForgotten) {
 		addSentence("detail.old_key_forgotten")

@@ -12,6 +12,9 @@
 **Why the highest number.** A wallet cannot tell a later foreign entry of a stale copy from that of its successor, so it must stop. The signer of that entry is then the only one left.
 A takeover is the same rule, since it jumps. The copy that continues treats the other's entries as a restored wallet does, and dismisses what it had queued without knowing them.
 
+**What failed first.** A copy that read the foreign entry from an older proof than its own last one stayed stopped until its next balance check, and its dismissed rows said that it was replaced.
+`TestCopyThatContinuesIsNotCalledReplacedAndCanPayWhatItDismissed` covers both. The model of `TestOneActiveWallet` now allows a foreign entry after an own one, if the highest number is the wallet's.
+
 **Dropped.**
 
 - Signing the newest entry again, to see whether the key made it, needs no change of the ledger. It costs every new key two slots or another carried code, and fails for an undisclosed entry or a committed nonce.

@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/bilvana/mixledger/client"
 	"github.com/bilvana/mixledger/internal/ledger"
@@ -132,7 +131,7 @@ func (s *Server) confirmPayment(writer http.ResponseWriter, request *http.Reques
 		}
 	}
 	request.Form.Del("pin")
-	s.payDraft(writer, stored, authorization{form: request.Form, grantedAt: time.Now()})
+	s.payDraft(writer, stored, authorization{form: request.Form})
 }
 
 // isReadingAccount reports whether the wallet reads what a confirmed payment waits for.

@@ -18,8 +18,7 @@ const authorizationTimeout = 10 * time.Minute
 // authorization is one Yes with the right PIN. It allows one attempt to pay the reviewed draft. It outlasts its request
 // only while that attempt waits on the waiting page, and no review accepts it in place of the PIN.
 type authorization struct {
-	form      url.Values // the review's form, without its PIN
-	grantedAt time.Time
+	form url.Values // the review's form, without its PIN
 }
 
 // secretSlots holds what the page must keep between two requests, and Back must not reach.
