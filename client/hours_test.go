@@ -67,7 +67,7 @@ func TestPaymentsOfAClosureLeaveBeforeTheNextOne(t *testing.T) {
 }
 
 // The outage of 29 minutes ends three minutes before the closing.
-func TestDepartureOfADelayedPaymentIsInTheServiceHours(t *testing.T) {
+func TestDepartureOfADelayedPaymentIsNotInAClosure(t *testing.T) {
 	const paymentCount = 20
 	runNetwork(t, 1, phonenet.UseServiceHours("00:00-00:32"), func(n *testNetwork) {
 		closing, phone := n.Chain.Genesis.Time.Add(32*time.Minute), n.connectPhone(0, lossless)

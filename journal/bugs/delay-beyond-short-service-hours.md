@@ -12,4 +12,4 @@
 
 **Cost.** In a network that is open for under 63 minutes a day, payments are spread over less time.
 
-**Tests.** `TestPaymentsOfAClosureLeaveBeforeTheNextOne` and `TestDepartureOfADelayedPaymentIsInTheServiceHours`.
+**Tests.** `TestPaymentsOfAClosureLeaveBeforeTheNextOne` and `TestDepartureOfADelayedPaymentIsNotInAClosure`.

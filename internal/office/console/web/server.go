@@ -169,7 +169,8 @@ func (s *Server) handleRoute(route route, c *call) {
 				_ = c.redirect("/sign-in")
 			}
 			return
-		} else if err == nil && c.user.Roles&route.roles == 0 {
+		}
+		if err == nil && c.user.Roles&route.roles == 0 {
 			err = errForbidden
 		} else if err == nil {
 			page.RemoveBodyTimeout(c.writer)
