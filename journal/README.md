@@ -149,6 +149,7 @@ A new entry needs a line here, which `go test ./test/docs` verifies.
 - [wallet-rewrite](wallet-rewrite.md): The decisions that the rules of one active wallet left open.
 - [lists-by-name](lists-by-name.md): A list has a name, and repeating it pays only what is unpaid.
 - [ask-by-recipient](ask-by-recipient.md): One plan decides each row, and compares it with what the account has paid that recipient.
+- [debt-model](debt-model.md): A random user who owes money and makes slips drives the commands and the page.
 - [payment-requests](payment-requests.md): A payment request ends in a checksum, so a broken line cannot change it.
 - [wallet-page](wallet-page.md): The page's access control, double taps, code reading and languages.
 - [wallet-setup](wallet-setup.md): One process serves every state of a wallet, so setting up needs no terminal.
