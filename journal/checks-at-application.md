@@ -26,13 +26,19 @@ A faulty member can claim readiness and vote against. That costs round 0, and on
 |---|---|---|
 | Do candidates count as running? | Yes, if they answer a lookup with the right chain, format and key | Otherwise a network of three could replace nobody, and no layer could replace its only member |
 | May blocks pause while candidates catch up? | Yes, after the proposal's warning | Catching up before joining needs links to non-members, which is a feature |
-| Does a growing network get an exemption from the rule for unchecked disks? | No. Below a trusted third, the change waits for every member | New members that hold two-thirds can certify blocks alone, and then return to copies that have never signed |
+| Does a growing network get an exemption from the rule for unchecked disks? | No. Present members must keep a third of the stake | New members that hold two-thirds can certify blocks alone, and then return to copies that have never signed |
 | When is a leaving member dead? | After `absence_period_ns`, or by `--skip-history-check` | It is the network's own definition, and it matters only while too few copies remain |
 | Who checks the old blocks? | Every member | Each reads its own once, and answers all. The queue for those requests now holds one from each peer, and its waiting time counts towards a request's slot |
 | Can a thief of two approvers' keys block `--roles` by changing a role in each block? | Not with `--ignore-role-changes` | Superseding only for some changes failed on paper: the thief can add and revoke any key that the proposal names |
 
+## Wrong guess: below a third, it suffices that every member runs
+
+That confirms the new disks, and was built first. A language-model tester then replaced all members of a network whose founders had left, and the chain halted although all ran.
+A new validator links only to the members of genesis and of the latest roster, and none of those had a block. So the exception remains only for present members that change their addresses.
+
 ## Cost
 
+- One proposal can no longer replace every member, or more than triple the stake.
 - Every member surveys all others for a removal, which is 57,360 requests for each group of segments with 240 members. It repeats that while it waits for a quorum, and for a third of the time after a refusal. It was not measured at that size.
   A language-model tester saw by reading that results, then valid for 14 slots at most, might never overlap in a long history. They now last until the next check ends.
 - A change applies only in round 0, and only if a quorum is ready at once.

@@ -55,6 +55,17 @@ func (d *Directory) CheckContinuity(next *Roster, available Availability, presen
 		return fmt.Errorf("blocks would stop: members that run would hold stake %d of %d, expected more than two-thirds%s",
 			stake, next.totalStake, describeMissing(usable))
 	}
+	// A new member links only to the members of genesis and of next, and installs a snapshot that a third of either offers.
+	holders := voters
+	for id := range usable.All() {
+		if d.Roster.Has(id) && d.Roster.Members[id].VoteKey == next.Members[id].VoteKey {
+			holders.Set(id)
+		}
+	}
+	if stake := next.SumStake(holders); !next.IncludesHonest(stake) {
+		return fmt.Errorf("blocks would stop: running members that already hold the chain would have stake %d of %d, expected at least a third; "+
+			"add or replace fewer members at once", stake, next.totalStake)
+	}
 	// A newcomer's disk is confirmed by a trusted third of the stake, or else by every member.
 	usable = usable.Subtract(presence.Copies)
 	if stake := next.SumStake(voters); !next.IncludesHonest(stake) && voters.Union(usable) != next.occupied {

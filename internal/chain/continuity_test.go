@@ -31,18 +31,19 @@ func TestLayerMayLoseOnlyAnAbsentMemberWithoutKeepingAMix(t *testing.T) {
 	}
 }
 
-func TestCopiedNewcomerCountsOnlyBesideATrustedThird(t *testing.T) {
+func TestMovedMemberWithACopyCountsOnlyBesideATrustedThird(t *testing.T) {
 	n := newGovernedNetwork(t, 3)
-	roster, newcomer := n.Directory.Roster, chaintest.NewValidator("new").Member
-	for stake, isAccepted := range map[uint64]bool{6: true, 7: false} {
-		newcomer.Stake = stake
-		_, next, err := (&chain.Proposal{Add: []chain.Member{newcomer}}).ComputeRoster(roster)
+	roster, moved := n.Directory.Roster, chaintest.NewBitmap(0)
+	for stake, acceptsCopy := range map[uint64]bool{4: true, 5: false} {
+		_, next, err := (&chain.Proposal{Updates: []chain.MemberUpdate{{Name: "v0", Stake: stake, Address: "moved.test:1"}}}).ComputeRoster(roster)
 		if err != nil {
 			t.Fatal(err)
 		}
-		newcomers := roster.ListNewcomers(next)
-		if err := n.Directory.CheckContinuity(next, chain.Availability{Voters: roster.Occupied()}, chain.Presence{Responders: newcomers, Copies: newcomers}); (err == nil) != isAccepted {
-			t.Errorf("for a copy with the stake %d CheckContinuity returned %v", stake, err)
+		available := chain.Availability{Voters: roster.Occupied()}
+		originalErr := n.Directory.CheckContinuity(next, available, chain.Presence{Responders: moved})
+		copyErr := n.Directory.CheckContinuity(next, available, chain.Presence{Responders: moved, Copies: moved})
+		if originalErr != nil || (copyErr == nil) != acceptsCopy {
+			t.Errorf("with the stake %d, CheckContinuity returned %v for an original and %v for a copy", stake, originalErr, copyErr)
 		}
 	}
 }

@@ -7,12 +7,12 @@ Three validators that added seven halted while one of the seven was down, becaus
 
 **Cause.** Nothing compared the resulting roster with the members that ran. The proposal's text counted every member as running.
 
-**Fix.** [Every validator checks a change](../checks-at-application.md) before it prevotes the block: a running quorum, a way to confirm the newcomers' disks, and a mix in each layer. The proposal waits and says why.
+**Fix.** [Every validator checks a change](../checks-at-application.md) before it prevotes the block: a running quorum, a third of the stake that holds the chain and confirms the newcomers' disks, and a mix in each layer. The proposal waits and says why.
 
 Another language-model tester then added a running candidate with an empty `data/`. It abstains until a further block, so the chain halted. A candidate's answer now includes the state of its disk.
 
 A third found that a removal waited for good if the layer's other member was on standby, which is not live until it is needed. It now counts as a mix (`TestMemberOnStandbyCountsAsAMixAndAsAVoter`).
 
-**Cost.** A member that the quorum or a layer needs must run before its proposal applies.
+**Cost.** A member that the quorum or a layer needs must run before its proposal applies, and a growth beyond three times the stake takes several proposals.
 
-**Tests.** `TestChangeWaitsUntilTheResultingRosterHasARunningQuorum`, `TestGrowthBeyondATrustedThirdWaitsForEveryCandidate`, `TestChangeWaitsUntilEachLayerKeepsARunningMix`, `TestCandidateWithoutASigningStateIsAddedOnlyBesideAQuorum`, `TestProposerCannotSkipTheChecksOfAChange`, and the simulator's departures.
+**Tests.** `TestChangeWaitsUntilTheResultingRosterHasARunningQuorum`, `TestGrowthWaitsUntilAThirdOfTheNewStakeHoldsTheChain`, `TestChangeWaitsUntilEachLayerKeepsARunningMix`, `TestCandidateWithoutASigningStateIsAddedOnlyBesideAQuorum`, `TestProposerCannotSkipTheChecksOfAChange`, and the simulator's departures.

@@ -105,15 +105,14 @@ func TestMemberOnStandbyCountsAsAMixAndAsAVoter(t *testing.T) {
 	})
 }
 
-func TestGrowthBeyondATrustedThirdWaitsForEveryCandidate(t *testing.T) {
+func TestGrowthWaitsUntilAThirdOfTheNewStakeHoldsTheChain(t *testing.T) {
 	t.Parallel()
 	Run(t, 3, func(_ *testing.T, n *Network) {
-		proposal := chain.Proposal{Add: []chain.Member{n.startCandidate(3), n.startCandidate(3), n.startCandidate(1)}}
-		n.StopValidators(5)
-		number := n.OpenProposal(0, proposal)
+		number := n.OpenProposal(0, chain.Proposal{Add: []chain.Member{n.startCandidate(3), n.startCandidate(3), n.startCandidate(1)}})
 		n.ApproveProposal(number, 0, 1, 2)
-		n.requireWaitingProposal(number, "every member must run; not running at their addresses: candidate-5")
-		n.StartValidators(5)
+		n.requireWaitingProposal(number, "stake 3 of 10, expected at least a third")
+		n.StopValidators(5)
+		n.ChangeRoster(chain.Proposal{Updates: []chain.MemberUpdate{{Name: n.Genesis.Members[0].Name, Stake: 2}}}, 0, 1, 2)
 		n.WaitForProposalState(0, number, chain.ProposalApplied)
 		height := n.GetStatus(0).Height
 		n.WaitForStatus(0, "a block of the new roster", func(status node.Status) bool { return status.Height > height })

@@ -125,11 +125,11 @@ func TestValidatorThatIsRemovedWhileOfflineErasesItsVoteKey(t *testing.T) {
 	})
 }
 
-// The new roster consists of validators that get only lookups from the old one.
+// Two-thirds of the new roster, the most that a change can add, get only lookups from the old one.
 func TestRemovedValidatorWaitsUntilItsSuccessorsHoldTheBlock(t *testing.T) {
 	Run(t, 4, func(t *testing.T, n *Network) {
-		proposal := removeMembers(n.Genesis.Members...)
-		proposal.Add = []chain.Member{n.startCandidate(1), n.startCandidate(1), n.startCandidate(1)}
+		proposal := removeMembers(n.Genesis.Members[:3]...)
+		proposal.Add = []chain.Member{n.startCandidate(1), n.startCandidate(1)}
 		var isHealed atomic.Bool
 		fault := new(linkFault(func(_ bool, datagram udp.Datagram) (time.Duration, bool) {
 			isSuccessor := slices.ContainsFunc(proposal.Add, func(member chain.Member) bool { return member.Address == datagram.Address.String() })
@@ -141,12 +141,12 @@ func TestRemovedValidatorWaitsUntilItsSuccessorsHoldTheBlock(t *testing.T) {
 		n.WaitForStatus(0, "blocks", func(status node.Status) bool { return status.Ready })
 		n.ChangeRoster(proposal, 0, 1, 2, 3)
 		time.Sleep(time.Minute)
-		if status, heightSum := n.GetStatus(0), n.GetStatus(4).Height+n.GetStatus(5).Height+n.GetStatus(6).Height; heightSum > 0 || status.MayStop() {
+		if status, heightSum := n.GetStatus(0), n.GetStatus(4).Height+n.GetStatus(5).Height; heightSum > 0 || status.MayStop() {
 			t.Fatalf("the successors hold %d blocks and MayStop is %v, expected 0 and false", heightSum, status.MayStop())
 		}
 		isHealed.Store(true)
 		n.WaitForStatus(0, "the handover", func(status node.Status) bool { return status.MayStop() })
-		n.StopValidators(0, 1, 2, 3)
+		n.StopValidators(0, 1, 2)
 		height := n.GetStatus(4).Height
 		n.WaitForStatus(4, "two more blocks", func(status node.Status) bool { return status.Height >= height+2 })
 	})

@@ -126,11 +126,11 @@ func (sim *simulation) mayChangeWait() bool {
 			if runningLayers[member.Layer] = true; !n.isStale() && !n.isCopy {
 				runningStake += member.Stake
 			}
-			if roster.Has(id) && roster.Members[id].VoteKey == member.VoteKey && roster.Members[id].Address == member.Address {
+			if roster.Has(id) && roster.Members[id].VoteKey == member.VoteKey {
 				continuingStake += member.Stake
 			}
 		}
 	}
 	total := next.TotalStake()
-	return 3*runningStake <= 2*total || 3*continuingStake < total && runningStake < total || len(runningLayers) < chain.LayerCount
+	return 3*runningStake <= 2*total || 3*continuingStake < total || len(runningLayers) < chain.LayerCount
 }

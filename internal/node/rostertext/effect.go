@@ -122,7 +122,9 @@ func describeShares(roster, next *chain.Roster) string {
 			stayingStake += member.Stake
 		}
 	}
-	if !next.IsQuorum(stayingStake) {
+	if !next.IncludesHonest(stayingStake) {
+		text.WriteString("WARNING: new members hold over two-thirds of the stake, so the change cannot apply; add or replace fewer at once\n")
+	} else if !next.IsQuorum(stayingStake) {
 		text.WriteString("WARNING: new members hold a third of the stake, so the change waits until they run, and blocks stop until they have caught up\n")
 	}
 	if nextCount == 1 {

@@ -64,6 +64,7 @@ var mutations = []mutation{
 	}},
 	{departureMutationPrefix + "growth needs no trusted third", sim.ViolationLiveness, []sourceEdit{
 		{"internal/chain/continuity.go", "!next.IncludesHonest(stake) &&", "false &&"},
+		{"internal/chain/continuity.go", "!next.IncludesHonest(stake) {", "false {"},
 	}},
 	{"no stale-disk guard", sim.ViolationFork, []sourceEdit{
 		{"internal/consensus/signer/signer.go", "s.GetDiskState() == protocol.DiskTrusted && ", ""},
