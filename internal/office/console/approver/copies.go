@@ -23,14 +23,19 @@ import (
 )
 
 // The ledger does not know where the bank pays, so a console that loses its records loses the bank's file of shops that
-// are debited. The second approver's computer therefore stores each settlement before its signature leaves, and returns
-// it to a console that lacks it. A copy has names, so it is encrypted under the approver's key.
+// are debited. Each approver's computer therefore stores a settlement before its signature leaves, and returns it to a
+// console that lacks it. The first approver's copy then needs a second signature again. A copy has names, so it is encrypted under the approver's key.
 
 const (
 	copySuffix = ".settlement"
 	// recoveryTimeout bounds the time for which the inbox's page waits for the validators.
 	recoveryTimeout = 30 * time.Second
 )
+
+// FormatCopyID returns the ID of the copy of the proposal with salt that has approvalCount approvals.
+func FormatCopyID(salt []byte, approvalCount int) string {
+	return fmt.Sprintf("%x-%d", salt, approvalCount)
+}
 
 // newCopyCipher returns the cipher of the copies. The prefix of their names sets apart those of other keys and networks.
 func (s *Server) newCopyCipher() (_ cipher.AEAD, namePrefix string) {
@@ -41,12 +46,12 @@ func (s *Server) newCopyCipher() (_ cipher.AEAD, namePrefix string) {
 	return aead, fmt.Sprintf("%x-", secret[32:])
 }
 
-func (s *Server) storeCopy(settlement SettlementCopy, salt [8]byte) error {
+func (s *Server) storeCopy(settlement SettlementCopy, proposal *office.Proposal) error {
 	aead, prefix := s.newCopyCipher()
 	encoded, _ := json.Marshal(settlement) // Its fields always encode.
 	directory, err := vfs.NewOS(s.SettlementDirectory)
 	if err == nil {
-		err = vfs.WriteFileAtomic(directory, fmt.Sprintf("%s%x%s", prefix, salt, copySuffix), aead.Seal(nil, nil, encoded, nil))
+		err = vfs.WriteFileAtomic(directory, prefix+FormatCopyID(proposal.Salt[:], len(proposal.Approvals))+copySuffix, aead.Seal(nil, nil, encoded, nil))
 	}
 	if err != nil {
 		return fmt.Errorf("cannot keep a copy of the settlement; free some space, or pass another directory as --settlements: %w", err)
@@ -54,8 +59,8 @@ func (s *Server) storeCopy(settlement SettlementCopy, salt [8]byte) error {
 	return nil
 }
 
-// recoverSettlements returns to the console each executed copy whose salt is not among knownSalts, and reports whether there was one.
-func (s *Server) recoverSettlements(ctx context.Context, knownSalts []string) (hasRecovered bool, _ error) {
+// recoverSettlements returns to the console each executed copy whose ID is not among knownIDs, and reports whether there was one.
+func (s *Server) recoverSettlements(ctx context.Context, knownIDs []string) (hasRecovered bool, _ error) {
 	entries, err := os.ReadDir(s.SettlementDirectory)
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
@@ -65,7 +70,7 @@ func (s *Server) recoverSettlements(ctx context.Context, knownSalts []string) (h
 	aead, prefix := s.newCopyCipher()
 	for _, entry := range entries {
 		name, isOwn := strings.CutPrefix(entry.Name(), prefix)
-		if salt, isCopy := strings.CutSuffix(name, copySuffix); isOwn && isCopy && !slices.Contains(knownSalts, salt) {
+		if id, isCopy := strings.CutSuffix(name, copySuffix); isOwn && isCopy && !slices.Contains(knownIDs, id) {
 			path := filepath.Join(s.SettlementDirectory, entry.Name())
 			isRecovered, copyError := s.recoverCopy(ctx, aead, path)
 			if hasRecovered = hasRecovered || isRecovered; copyError != nil {

@@ -57,8 +57,8 @@ type Inbox struct {
 	Entries []Entry `json:"entries"`
 	// Settlements lists the latest settlements that have a bank file, and all whose file nobody has downloaded.
 	Settlements []Settlement `json:"settlements"`
-	// SettlementSalts identifies, in hexadecimal, each settlement of which the console has both approvals.
-	SettlementSalts []string `json:"settlement_salts"`
+	// CopyIDs holds the result of FormatCopyID for each SettlementCopy that the console does not need.
+	CopyIDs []string `json:"copy_ids"`
 }
 
 // Settlement is a request whose bank file can be downloaded.
@@ -81,10 +81,10 @@ type DownloadNotice struct {
 	ShownCount *int `json:"shown_count"`
 }
 
-// SettlementCopy is what the second approver's computer keeps of a settlement.
+// SettlementCopy is what an approver's computer keeps of a settlement.
 type SettlementCopy struct {
 	Entry
-	// Proposal is packed, and has both approvals.
+	// Proposal is packed, and its last approval is that approver's.
 	Proposal []byte `json:"proposal"`
 }
 

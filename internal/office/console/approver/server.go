@@ -50,7 +50,7 @@ type Config struct {
 	// ConsoleURL is the console's address, which Transport reaches. A nil Transport is the default one.
 	ConsoleURL *url.URL
 	Transport  http.RoundTripper
-	// SettlementDirectory holds a copy of each settlement that this approver has signed second. It is created when needed.
+	// SettlementDirectory holds a copy of each settlement that this approver has signed. It is created when needed.
 	SettlementDirectory string
 }
 
@@ -139,7 +139,7 @@ func (s *Server) showInbox(request *http.Request) (string, page.Data, error) {
 	err := s.callConsole(request.Context(), http.MethodGet, "/approvals", nil, &inbox)
 	if err == nil {
 		var hasRecovered bool
-		if hasRecovered, err = s.recoverSettlements(request.Context(), inbox.SettlementSalts); hasRecovered {
+		if hasRecovered, err = s.recoverSettlements(request.Context(), inbox.CopyIDs); hasRecovered {
 			inbox = Inbox{}
 			err = errors.Join(err, s.callConsole(request.Context(), http.MethodGet, "/approvals", nil, &inbox))
 		}
@@ -205,8 +205,8 @@ func (s *Server) signReview(request *http.Request) (string, page.Data, error) {
 	if err == nil { // No signature leaves this computer unless the second approver would accept the file.
 		_, err = office.UnpackProposal(s.Genesis, encoded)
 	}
-	if err == nil && proposal.IsApproved() && proposal.IsSettlement() {
-		err = s.storeCopy(SettlementCopy{s.reviews[index].entry, encoded}, proposal.Salt)
+	if err == nil && proposal.IsSettlement() {
+		err = s.storeCopy(SettlementCopy{s.reviews[index].entry, encoded}, &proposal)
 	}
 	if err != nil {
 		return "", nil, err

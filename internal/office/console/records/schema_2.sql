@@ -20,7 +20,7 @@ ALTER TABLE payouts ADD digest BLOB;
 ALTER TABLE payouts ADD created_at INTEGER NOT NULL DEFAULT 0;
 UPDATE payouts SET created_at = coalesce((SELECT min(time) FROM requests WHERE subject = '/payouts/' || payouts.id), 0);
 
--- The salt of a settlement's proposal, once that has both signatures.
+-- The salt of a settlement's proposal, once that has a signature.
 ALTER TABLE settlements ADD salt BLOB;
 -- The time of a restore before which the bank's file may have been downloaded.
 ALTER TABLE settlements ADD restored_at INTEGER NOT NULL DEFAULT 0;

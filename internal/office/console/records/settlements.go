@@ -130,14 +130,21 @@ func (t *Tx) MarkRestored(id int64) error {
 	return t.execute(`UPDATE settlements SET restored_at = unixepoch() WHERE id = ?`, id)
 }
 
-// SetSettlementSalt records that the settlement with id has both signatures of the proposal with salt.
+// SetSettlementSalt records that the settlement with id has the signed proposal with salt.
 func (t *Tx) SetSettlementSalt(id int64, salt [8]byte) error {
 	return t.execute(`UPDATE settlements SET salt = ? WHERE id = ?`, salt[:], id)
 }
 
-// ListSettlementSalts returns all that SetSettlementSalt has stored, in hexadecimal.
-func (t *Tx) ListSettlementSalts() ([]string, error) {
-	return queryRows(t, func(salt *string) []any { return []any{salt} }, `SELECT lower(hex(salt)) FROM settlements WHERE salt IS NOT NULL`)
+// SignedSettlement identifies the proposal of a settlement.
+type SignedSettlement struct {
+	Salt          []byte
+	ApprovalCount int
+}
+
+// ListSignedSettlements returns those that SetSettlementSalt has stored.
+func (t *Tx) ListSignedSettlements() ([]SignedSettlement, error) {
+	return queryRows(t, func(s *SignedSettlement) []any { return []any{&s.Salt, &s.ApprovalCount} },
+		`SELECT salt, 1 + (second_approver != '') FROM settlements JOIN requests ON subject = '/settlements/' || settlements.id WHERE salt IS NOT NULL`)
 }
 
 // DeriveReferenceKey returns the office.Action.ReferenceKey of these records, and of every restore of them.

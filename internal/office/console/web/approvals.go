@@ -86,7 +86,7 @@ func (c *call) getInbox() (any, error) {
 			inbox.Settlements, err = listExportableSettlements(tx)
 		}
 		if err == nil {
-			inbox.SettlementSalts, err = tx.ListSettlementSalts()
+			inbox.CopyIDs, err = listCopyIDs(tx)
 		}
 		return err
 	})
@@ -181,18 +181,19 @@ func (c *call) addApproval() (any, error) {
 		case request.FirstApprover == c.user.Name:
 			return errors.New("you have signed this request with another key; the two approvers must differ")
 		default:
-			err = c.markApproved(tx, &request, proposal)
+			err = c.markApproved(tx, &request)
 		}
+		err = errors.Join(err, tx.SetSettlementSalt(request.SettlementID, proposal.Salt))
 		return errors.Join(err, tx.UpdateRequest(request), tx.WriteDocument(request.ID, records.DocumentProposal, proposal), c.logEvent(tx, "signed", request.Title))
 	})
 	return describeRequest(request), err
 }
 
-// markApproved makes the caller the second approver of request, which has proposal, and queues its submission.
-func (c *call) markApproved(tx *records.Tx, request *records.Request, proposal *office.Proposal) error {
+// markApproved makes the caller the second approver of request, and queues its submission.
+func (c *call) markApproved(tx *records.Tx, request *records.Request) error {
 	request.SecondApprover, request.State, request.Message = c.user.Name, records.RequestApproved, ""
 	_, err := tx.AddJob(request.Subject, records.JobSubmitRequest, request.ID)
-	return errors.Join(err, tx.SetSettlementSalt(request.SettlementID, proposal.Salt))
+	return err
 }
 
 func (c *call) declineRequest() (any, error) {

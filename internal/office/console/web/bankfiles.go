@@ -93,30 +93,51 @@ func (c *call) recordDownload() (any, error) {
 	})
 }
 
-// recoverSettlement stores an approver.SettlementCopy of the caller, whose approval is its second.
+// listCopyIDs returns approver.Inbox.CopyIDs.
+func listCopyIDs(tx *records.Tx) (ids []string, _ error) {
+	settlements, err := tx.ListSignedSettlements()
+	for _, settlement := range settlements {
+		for count := 1; count <= settlement.ApprovalCount; count++ {
+			ids = append(ids, approver.FormatCopyID(settlement.Salt, count))
+		}
+	}
+	return ids, err
+}
+
+// recoverSettlement stores an approver.SettlementCopy of the caller, unless the records have as many of its approvals.
 func (c *call) recoverSettlement() (any, error) {
 	var signed approver.SettlementCopy
 	if err := c.decodeApproverCall(&signed); err != nil {
 		return nil, err
 	}
 	proposal, err := office.UnpackProposal(c.runner.Genesis, signed.Proposal)
-	if err == nil {
+	switch {
+	case err != nil:
+	case proposal.Approvals[len(proposal.Approvals)-1].Key.String() != c.user.ApproverKey:
+		err = errors.New("the proposal's last approval is not the caller's")
+	case proposal.IsApproved():
 		err = proposal.VerifyPayeeApprovals(c.runner.Genesis)
+	default:
+		signed.FirstApprover, signed.Author = c.user.Name, signed.Author+", according to "+c.user.Name
+		err = proposal.CheckPayees()
 	}
 	if err != nil {
 		return nil, err
-	} else if proposal.Approvals[1].Key.String() != c.user.ApproverKey {
-		return nil, errors.New("the proposal's last approval is not the caller's")
 	}
 	return nil, c.update(func(tx *records.Tx) error {
 		request, err := tx.FindSignedRequest(proposal)
-		if errors.Is(err, records.ErrNotFound) {
+		isNew := errors.Is(err, records.ErrNotFound)
+		if isNew {
 			request, err = addRecoveredRequest(tx, signed.Entry, proposal)
 		}
-		if err != nil || request.SecondApprover != "" {
-			return cmp.Or(err, tx.SetSettlementSalt(request.SettlementID, proposal.Salt))
+		switch err = cmp.Or(err, tx.SetSettlementSalt(request.SettlementID, proposal.Salt)); {
+		case err != nil || request.SecondApprover != "" || !isNew && !proposal.IsApproved():
+			return err
+		case proposal.IsApproved():
+			err = c.markApproved(tx, &request)
+		default:
+			_, err = tx.AddJob(request.Subject, records.JobReadRequest, request.ID)
 		}
-		err = c.markApproved(tx, &request, proposal)
 		err = errors.Join(err, tx.UpdateRequest(request), tx.WriteDocument(request.ID, records.DocumentProposal, proposal))
 		return errors.Join(err, tx.IndexTransactions(), tx.MarkRestored(request.SettlementID), c.logEvent(tx, "recovered", request.Title))
 	})

@@ -55,6 +55,17 @@ func (c *call) showHouseholds() error {
 	return c.render("households", data)
 }
 
+// listEntitlements omits a freeze as a row's reason if a later block has shown its end. The payout's refresh is then under way.
+func listEntitlements(tx *records.Tx, household records.Household) ([]records.Entitlement, error) {
+	entitlements, err := tx.ListEntitlements(*household.Account)
+	for index, entitlement := range entitlements {
+		if household.FrozenBy == 0 && household.CheckedAt > entitlement.CheckedAt && entitlement.Reason == ledger.OutcomeRecipientFrozen.String() {
+			entitlements[index].Reason = ""
+		}
+	}
+	return entitlements, err
+}
+
 func (c *call) showHousehold() error {
 	data := page.Data{"ShowsAmounts": c.user.Roles&records.RoleAmounts != 0}
 	err := c.update(func(tx *records.Tx) error {
@@ -66,7 +77,7 @@ func (c *call) showHousehold() error {
 		activity, activityError := c.getActivity(tx, records.FormatHouseholdSubject(household.ID))
 		data["Title"], data["Household"], data["Grant"], data["Activity"] = household.Name, household, grant, activity
 		if household.Account != nil {
-			data["Entitlements"], err = tx.ListEntitlements(*household.Account)
+			data["Entitlements"], err = listEntitlements(tx, household)
 		}
 		if err == nil && activity.Open != nil {
 			var action office.Action

@@ -241,3 +241,17 @@ func TestKnownIssueFreezeWaitsForTheWriterOfTheRecords(t *testing.T) {
 		knownissue.ExpectFailure(t, violation)
 	})
 }
+
+func TestPageAfterAnUnfreezeGivesNoFreezeAsAReason(t *testing.T) {
+	runSite(t, 1, func(_ *testing.T, s *site) {
+		s.importHouseholds(1)
+		s.approveFirstPayout(10)
+		s.submitForm("registrar", "/households/1/freeze")
+		s.requirePage("registrar", "/households/1", "account is frozen")
+		s.sendRequest("registrar", http.MethodPost, "/households/1/unfreeze").require(http.StatusSeeOther)
+		s.network.AdvanceBlocks(1)
+		s.network.SetHalted(true) // The payout's refresh needs a further block.
+		s.network.AdvanceBlocks(1)
+		s.requirePage("registrar", "/households/1", "Not frozen").requireAbsent("account is frozen")
+	})
+}

@@ -155,3 +155,18 @@ func TestAPICallsOfAPayoutThatARestoreHasLostCanBeRepeated(t *testing.T) {
 		client.callOperation("submitPayout", statement, "name", "w1").require(http.StatusOK, `"state":"payable"`)
 	})
 }
+
+func TestFirstApproversCopyRestoresASettlement(t *testing.T) {
+	runSite(t, 1, func(_ *testing.T, s *site) {
+		backup := s.writeBackup()
+		s.settleShop("100008,10,INV-1,Bakery,00111\n", "10")
+		s.restoreBackup(backup)
+		s.inboxes[1] = s.startInbox("approver-2") // It has no copy.
+		s.callInbox(0, http.MethodGet, "/").require(http.StatusOK, "Waits for a second approver")
+		s.waitForJobs()
+		s.signReview(1, s.reviewRequest(1, "rows", "1", "total", "10 XTS").require(http.StatusOK, "has executed already", "00111"))
+		s.waitForJobs()
+		s.requireBankFilesMatch()
+		s.requirePaid(-10)
+	})
+}

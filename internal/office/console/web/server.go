@@ -48,7 +48,7 @@ type Server struct {
 	renderer page.Renderer
 	// assemblers holds the *wallet.Assembler of each user ID, for the user's camera.
 	assemblers sync.Map
-	// submissions holds the *submission of each recent form, by the result of computeSubmissionKey.
+	// submissions holds each session's latest *submission, by the session's token.
 	submissions sync.Map
 	signIns     *hostQueues
 }

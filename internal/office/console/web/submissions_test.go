@@ -51,3 +51,19 @@ func TestDoubleClickShowsAnAdministratorsOwnPasswordLink(t *testing.T) {
 		send(s.sessions["administrator"]).require(http.StatusSeeOther)
 	})
 }
+
+func TestFormOfARestoredPageExecutesAfterAnotherForm(t *testing.T) {
+	runSite(t, 1, func(_ *testing.T, s *site) {
+		s.importHouseholds(1)
+		for _, name := range []string{"Amal", "Omar", "Amal"} {
+			s.submitForm("registrar", "/households/1", "reference", "H-0", "name", name, "form_id", "RESTORED")
+			s.requirePage("registrar", "/households/1", name)
+		}
+		s.submitForm("registrar", "/households/1/freeze", "form_id", "RESTORED")
+		s.setFrozenByCommand(false)
+		s.submitForm("registrar", "/households/1/freeze", "form_id", "RESTORED")
+		if account, _ := s.network.State.GetAccount(0); !account.Frozen {
+			t.Error("the second freeze has not executed")
+		}
+	})
+}
