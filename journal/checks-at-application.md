@@ -18,7 +18,7 @@ Compared on paper; only the last was built.
 | **Voters refuse, and tell the proposer beforehand what they would accept** | |
 
 A prevote is already a signature of a quorum on a fresh view, and a slot's time is checked in the same way. The unsigned `Readiness` only keeps honest proposers from trying in vain.
-A faulty member can claim readiness and vote against. That costs round 0, and only while the honest validators that are ready hold between a third and two-thirds.
+A faulty member can claim readiness and vote against. That costs the rounds that may hold a change, and only while the honest validators that are ready hold between a third and two-thirds.
 
 ## Decisions within it
 
@@ -41,7 +41,7 @@ A new validator links only to the members of genesis and of the latest roster, a
 - One proposal can no longer replace every member, or more than triple the stake.
 - Every member surveys all others for a removal, which is 57,360 requests for each group of segments with 240 members. It repeats that while it waits for a quorum, and for a third of the time after a refusal. It was not measured at that size.
   A language-model tester saw by reading that results, then valid for 14 slots at most, might never overlap in a long history. They now last until the next check ends.
-- A change applies only in round 0, and only if a quorum is ready at once.
+- A change applies only if a quorum is ready at once, in round 0 or every second later one. At first only round 0 could hold it. The simulator then found a run in which wrong clocks made every round 0 fail.
 - A member behind a provider's NAT answers no lookup, so it does not count until it has joined.
 
 ## What remains

@@ -10,7 +10,7 @@ import (
 
 // Invariant: a validator prevotes a new block that holds a move, or the change of a proposal, only while that change
 // passes its own checks. So no proposer can skip them. A proposer includes the change only once a quorum has said that it
-// passes, and only in round 0, so validators that disagree cost at most that round.
+// passes, and after round 0 only in every second round, so validators that disagree cannot stop a height.
 
 // CheckedChange is a move, or the change of an approved proposal, that has passed the checks which need a disk or the
 // network. The replica adds chain.Directory.CheckContinuity.
@@ -58,7 +58,8 @@ func (g *guard) acceptsChange(change *chain.CertifiedChange) bool {
 
 // sendReadiness tells the proposer the changes that this validator would prevote, unless it has already done so.
 func (s *handoffSender) sendReadiness() {
-	if s.number > 0 || !s.guard.maySign() {
+	// Under wrong clocks, one round number can decide every height.
+	if s.number > 0 && (s.height+uint64(s.number))%2 == 1 || !s.guard.maySign() {
 		return
 	}
 	var hashes []chain.Hash

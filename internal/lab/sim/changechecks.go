@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -118,7 +119,7 @@ func (sim *simulation) mayChangeWait() bool {
 	if err != nil || !sim.usesProposals() {
 		return false
 	}
-	var runningStake, continuingStake uint64
+	var runningStake, continuingStake, linkedStake uint64
 	runningLayers := make(map[uint8]bool)
 	for _, n := range sim.nodes {
 		if id, isMember := next.FindVoteKey(n.validator.member.VoteKey); isMember && n.adversary == nil && !n.isStoppedForGood {
@@ -127,10 +128,31 @@ func (sim *simulation) mayChangeWait() bool {
 				runningStake += member.Stake
 			}
 			if roster.Has(id) && roster.Members[id].VoteKey == member.VoteKey {
-				continuingStake += member.Stake
+				if continuingStake += member.Stake; roster.Members[id].Address == member.Address {
+					linkedStake += member.Stake
+				}
 			}
 		}
 	}
 	total := next.TotalStake()
-	return 3*runningStake <= 2*total || 3*continuingStake < total || len(runningLayers) < chain.LayerCount
+	return 3*runningStake <= 2*total || 3*continuingStake < total || 3*linkedStake < total && runningStake < total ||
+		len(runningLayers) < chain.LayerCount
+}
+
+// explainPendingChange returns what an honest member knows of each open proposal.
+func (sim *simulation) explainPendingChange() (text string) {
+	for _, n := range sim.listHonestMembers() {
+		if n.replica == nil || n.isRecklessProposer {
+			continue
+		}
+		for _, open := range n.commit.Directory.Governance.Proposals {
+			_, next, err := n.commit.Directory.CheckProposal(open)
+			if err == nil {
+				err = n.commit.Directory.CheckContinuity(next, chain.Availability{Voters: n.replica.GetStatus().Voters}, n.probeNewcomers(next))
+			}
+			text += fmt.Sprintf("; proposal %d has the problem %v", open.Number, err)
+		}
+		break
+	}
+	return text
 }

@@ -101,7 +101,7 @@ func (sim *simulation) findPendingGoal() error {
 	case !sim.workload.isDrained():
 		return errors.New("a payment has not executed")
 	case sim.hasPendingChange() && !sim.mayChangeWait():
-		return errors.New("a roster change has not executed")
+		return fmt.Errorf("a roster change has not executed%s", sim.explainPendingChange())
 	case sim.scenario.incident == incidentDeparture && sim.checker.getHeight() < sim.healedHeight+departureBlockCount:
 		return errors.New("blocks have not continued after the departure")
 	case sim.scenario.hasOverload && sim.now < sim.healedAt+loadAfterHealing:
