@@ -86,6 +86,23 @@ func TestStoppedCopyContinuesOnceItsCodeHasStoppedTheOther(t *testing.T) {
 	})
 }
 
+func TestCopyThatContinuesComparesTheOthersPaymentsOnBothSidesOfItsOwn(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		first, second := n.openOfflinePhone(0), n.openOfflinePhone(0)
+		first.signCode("early", newOutput(3, 7), "")
+		first.signCode("late", newOutput(4, 9), "")
+		second.signUncarriedCodes(3)
+		for _, transaction := range []ledger.Transaction{first.listSigned()[0], second.listSigned()[2], first.listSigned()[1]} {
+			n.execute(transaction)
+			time.Sleep(slotLength)
+		}
+		second.restoreOnline(second.config.Store).queryBalance()
+		time.Sleep(recoveryTimeout)
+		_, err := second.enter((*Client).Pay, Order{Key: "again", Outputs: []Output{newOutput(4, 9)}, IsKeyNew: true, MayBeRerun: true})
+		n.expectError(err, ErrMayBePaid)
+	})
+}
+
 func TestRequestedTakeoverOutlastsARestartAndAnOutage(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		n.addEntries(1)

@@ -276,9 +276,15 @@ func (b *Book) advanceBase(proof *Proof, result *Result) {
 // addUnknown accounts for entries between Base and the proof's end that the Book did not sign. The first ownCount of
 // Settled are the others. Only a wallet that is taking over tolerates them, and only before its own.
 func (b *Book) addUnknown(proof *Proof, ownCount int, sequenceEnd uint64) {
-	b.UnknownEnd, b.UnknownHeight = proof.End.Count-uint64(ownCount), proof.MaxHeight
-	isTolerated := b.TakeoverSequence > 0 && sequenceEnd <= b.NextSequence && (ownCount == 0 || b.Settled[0].Index == b.UnknownEnd)
-	b.IsReplaced = b.IsReplaced || !isTolerated
+	areOwnLast := ownCount == 0 || b.Settled[0].Index == proof.End.Count-uint64(ownCount)
+	b.IsReplaced = b.IsReplaced || b.TakeoverSequence == 0 || sequenceEnd > b.NextSequence || !areOwnLast
+	// Own entries can precede the last unknown one, if the Book continues with the highest sequence number.
+	b.UnknownEnd, b.UnknownHeight = proof.End.Count, proof.MaxHeight
+	for _, own := range slices.Backward(b.Settled[:ownCount]) {
+		if own.Index == b.UnknownEnd-1 {
+			b.UnknownEnd--
+		}
+	}
 }
 
 // finishUpgrade follows the first accounted proof of format 5. An earlier release could sign any number of codes

@@ -13,7 +13,8 @@
 A takeover is the same rule, since it jumps. The copy that continues treats the other's entries as a restored wallet does, and dismisses what it had queued without knowing them.
 
 **What failed first.** A copy that read the foreign entry from an older proof than its own last one stayed stopped until its next balance check, and its dismissed rows said that it was replaced.
-`TestCopyThatContinuesIsNotCalledReplacedAndCanPayWhatItDismissed` covers both. The model of `TestOneActiveWallet` now allows a foreign entry after an own one, if the highest number is the wallet's.
+`TestCopyThatContinuesIsNotCalledReplacedAndCanPayWhatItDismissed` covers both. `UnknownEnd` also assumed that the own entries come last, so the copy did not compare
+the other's latest payments (`TestCopyThatContinuesComparesTheOthersPaymentsOnBothSidesOfItsOwn`). The model of `TestOneActiveWallet` now allows a foreign entry after an own one, if the highest number is the wallet's.
 
 **Dropped.**
 
