@@ -33,13 +33,17 @@ type comparison struct {
 	order Order
 	// rowsByRecipient holds the indexes of the queued rows.
 	rowsByRecipient map[uint32][]int
-	// isAttempted holds the recipients of the previous attempt, about whose older payments the user has decided.
-	isAttempted map[uint32]bool
+	// isAttempted and isOutputAttempted hold the recipients and rows of the previous attempt. The user has decided about the
+	// older payments to those recipients, but not about one that equals a new row.
+	isAttempted       map[uint32]bool
+	isOutputAttempted map[ledger.Output]bool
 	// usesPromise is set if only Client.ConfirmNewKeys says that no other wallet has paid the key.
 	usesPromise bool
 	// laterIndex is the index of the first entry that was read and may follow the order's first attempt.
 	laterIndex uint64
-	measureAge func(*orderbook.Order) time.Duration
+	// laterNumber is the number of the first own order that may follow the order's first attempt.
+	laterNumber uint64
+	measureAge  func(*orderbook.Order) time.Duration
 
 	question Question
 	earlier  []EarlierPayment
@@ -47,6 +51,8 @@ type comparison struct {
 	otherKey string
 	// isQuestioned holds the indexes of the rows that earlier concerns.
 	isQuestioned map[int]bool
+	// needsPayout holds the recipients of the rows that the ledger has left to a payout, in any order.
+	needsPayout map[uint32]bool
 	// isShown holds the rows that have been compared, which the history and the log may both have.
 	isShown map[shownRow]bool
 
@@ -70,7 +76,7 @@ func (e *orderEntry) compareWithEarlier(planned *attempt, order Order, logged []
 	}
 	var others []*orderbook.PastOrder
 	for _, own := range slices.Backward(e.history.listOrders()) {
-		if own.IsList || c.comparesSinglePayments() {
+		if own.IsList || c.comparesSinglePayments() || own.Rows[0].Outcome == ledger.OutcomeNeedsPayout {
 			others = append(others, &orderbook.PastOrder{Order: *own})
 		}
 	}
@@ -95,7 +101,7 @@ func (e *orderEntry) compareWithEarlier(planned *attempt, order Order, logged []
 
 func (e *orderEntry) newComparison(planned *attempt, order Order, logged []*orderbook.PastOrder) *comparison {
 	c := &comparison{
-		attempt: planned, order: order, laterIndex: math.MaxUint64,
+		attempt: planned, order: order, laterIndex: math.MaxUint64, isOutputAttempted: map[ledger.Output]bool{}, needsPayout: map[uint32]bool{},
 		rowsByRecipient: map[uint32][]int{}, isAttempted: map[uint32]bool{}, isQuestioned: map[int]bool{}, isShown: map[shownRow]bool{},
 	}
 	c.order.isSale = order.isSale || orderbook.IsSaleKey(order.Key)
@@ -108,10 +114,18 @@ func (e *orderEntry) newComparison(planned *attempt, order Order, logged []*orde
 	c.usesPromise = e.book.AreKeysNew && !order.IsKeyNew && !c.order.isSale && (previous == nil || previous.HasForgottenRow())
 	if previous != nil {
 		for _, row := range previous.Rows {
-			c.isAttempted[row.Recipient] = c.isAttempted[row.Recipient] || row.Status != orderbook.StatusDismissed
+			if row.Status != orderbook.StatusDismissed {
+				c.isAttempted[row.Recipient], c.isOutputAttempted[row.GetOutput()] = true, true
+			}
 			c.isShown[shownRow{id: row.TransactionID, Output: row.GetOutput()}] = true
 		}
-		c.laterIndex = e.findLaterIndex(previous, logged)
+		c.laterIndex, c.laterNumber = e.findLaterIndex(previous, logged), planned.GetFirstNumber()
+		isOtherWallets := func(part *orderbook.PastOrder) bool {
+			return part.IsRead && part.OutcomeEnd <= e.book.UnknownEnd && bytes.Equal(part.ID, previous.ID)
+		}
+		if repeatsOtherWallet(previous) || slices.ContainsFunc(logged, isOtherWallets) {
+			c.laterNumber = 0
+		}
 	}
 	// The phone's clock is enough for the buyer in a shop, whose certified time may be days old.
 	isBuyer := c.order.isSale && !e.outage.link.IsConnected()
@@ -142,12 +156,16 @@ func (e *orderEntry) findLaterIndex(previous *orderbook.Order, logged []*orderbo
 			return part.OutcomeEnd
 		}
 	}
-	isRepeated := func(row orderbook.Row) bool { return row.Outcome == ledger.OutcomeRejectedBefore }
-	if previous.ListKey != "" || previous.IsKnownToOtherWallet() || slices.ContainsFunc(previous.Rows, isRepeated) ||
-		previous.GetFirstNumber() < e.paidLog.UnloggedNumber {
+	if previous.ListKey != "" || repeatsOtherWallet(previous) || previous.GetFirstNumber() < e.paidLog.UnloggedNumber {
 		return 0
 	}
 	return math.MaxUint64
+}
+
+// repeatsOtherWallet reports whether the outcomes of order show that another wallet made its first attempt.
+func repeatsOtherWallet(order *orderbook.Order) bool {
+	isRepeated := func(row orderbook.Row) bool { return row.Outcome == ledger.OutcomeRejectedBefore }
+	return order.IsKnownToOtherWallet() || slices.ContainsFunc(order.Rows, isRepeated)
 }
 
 // comparesSinglePayments is false for a single payment whose key says that it is a debt of its own.
@@ -187,10 +205,10 @@ func (c *comparison) isLater(other *orderbook.PastOrder, old orderbook.Row) bool
 		return false
 	case other.IsRead:
 		return other.OutcomeEnd > c.laterIndex
-	case old.IsInherited:
-		return other.GetFirstNumber() > c.GetFirstNumber()
+	case old.AttemptEnd > 0:
+		return old.AttemptEnd > c.laterNumber
 	}
-	return other.Number >= c.GetFirstNumber()
+	return other.Number >= c.laterNumber
 }
 
 // classifyRow returns the question that old, a row of other, raises about row, which has the same recipient.
@@ -202,7 +220,8 @@ func (c *comparison) classifyRow(row, old orderbook.Row, other *orderbook.PastOr
 		c.usesPromise && other.HasOtherKey && isSameAmount,
 		c.order.MayBeRerun && age < RepeatWindow && isSameAmount && !isCancelled:
 		return QuestionPayAgain
-	case age >= ComparisonWindow || c.isAttempted[row.Recipient] || c.order.isSale:
+	case age >= ComparisonWindow || c.order.isSale:
+	case c.isOutputAttempted[row.GetOutput()] || c.isAttempted[row.Recipient] && !isSameAmount:
 	case c.IsList && other.IsList, (c.IsList || other.IsList) && isSameAmount && !isCancelled:
 		return QuestionIsNew
 	}
@@ -224,6 +243,9 @@ func (c *comparison) compareGroup(group []*orderbook.PastOrder) {
 			}
 			isRaised := false
 			for _, index := range indexes {
+				if old.Outcome == ledger.OutcomeNeedsPayout && old.Amount == c.Rows[index].Amount && age < ComparisonWindow && !c.order.isSale {
+					c.needsPayout[old.Recipient] = true // Once the payout has paid the row, the ledger takes it for a purchase.
+				}
 				if question := c.classifyRow(c.Rows[index], old, other, age); question != "" {
 					c.raiseQuestion(question)
 					c.isQuestioned[index], isRaised = c.isQuestioned[index] || old.Status != orderbook.StatusCancelled, true
@@ -320,26 +342,24 @@ func (c *comparison) dismissPaidRows() {
 	c.question, c.earlier = "", nil
 }
 
-// countRefusals counts the queued rows that the previous attempt has cancelled, held, or left to a payout.
+// countRefusals counts the queued rows that the previous attempt has cancelled or held, or that the ledger has left to a payout.
 func (c *comparison) countRefusals() {
-	if c.previous == nil {
-		return
-	}
+	previous := cmp.Or(c.previous, new(orderbook.Order))
 	getGroup := func(row orderbook.Row) uint32 {
-		if c.previous.IsList {
+		if previous.IsList {
 			return row.Recipient
 		}
 		return 0 // The refusal of a single payment includes every row of its ID.
 	}
-	isCancelled, isHeld, needsPayout := map[uint32]bool{}, map[uint32]bool{}, map[uint32]bool{}
-	for _, old := range c.previous.Rows {
+	isCancelled, isHeld := map[uint32]bool{}, map[uint32]bool{}
+	for _, old := range previous.Rows {
 		switch {
 		case old.Status == orderbook.StatusCancelled:
 			isCancelled[getGroup(old)] = true
 		case old.Status == orderbook.StatusHeld:
 			isHeld[getGroup(old)] = true
-		case old.Outcome == ledger.OutcomeNeedsPayout && len(c.PayoutID) == 0:
-			needsPayout[old.Recipient] = true
+		case old.Outcome == ledger.OutcomeNeedsPayout:
+			c.needsPayout[old.Recipient] = true
 		}
 	}
 	for _, row := range c.Rows {
@@ -352,7 +372,7 @@ func (c *comparison) countRefusals() {
 		if isHeld[getGroup(row)] {
 			c.heldCount++
 		}
-		if needsPayout[row.Recipient] {
+		if c.needsPayout[row.Recipient] && len(c.PayoutID) == 0 {
 			c.payoutRowCount, c.question, c.OverridesPayout = c.payoutRowCount+1, QuestionPayAgain, true
 		}
 	}
@@ -365,7 +385,7 @@ func (c *comparison) checkCompleteness(log *paidLog, isOffline bool) {
 	isNewList, isRerun := c.IsList && isFirst, order.MayBeRerun && isFirst && !order.isSale
 	if log.needsReading(c.IsList) && (isNewList || !isOffline) {
 		// Pay with a chosen key is how a program says that the debt is new. A user's order may repeat another wallet's.
-		mayRepeatOtherWallet := (isRerun || c.isRetry && !order.IsKeyNew && !order.isSale) && (book.UnknownEnd > 0 || !book.Synchronized)
+		mayRepeatOtherWallet := (isRerun || c.isRetry && !order.IsKeyNew && !order.isSale) && (book.UnknownEnd > 0 || !book.Synchronized || book.IsTakingOver())
 		// The first attempt may be another wallet's, or precede payments that an earlier release has pruned.
 		mayFollowEntries := !isFirst && (c.laterIndex != math.MaxUint64 || c.previous.Since < book.UnknownEnd)
 		// An answer that was given in advance covers what is not read. One that was given to a plan covers only that plan.

@@ -141,6 +141,58 @@ func TestFileUnderAnotherListsKeyIsQuestioned(t *testing.T) {
 	})
 }
 
+func TestLaterAttemptOfAnOlderListCountsAsALaterPayment(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone, rows := n.connectPhone(0, lossless), []Output{newOutput(10, openingBalance+1), newOutput(unknownAccount, 1)}
+		for _, key := range []string{"week", "again"} {
+			phone.settle((*Client).Pay, Order{Key: key, Outputs: rows})
+		}
+		n.connectPhone(1, lossless).payAndConfirm("gift", newOutput(0, 10))
+		phone.settle((*Client).Retry, Order{Key: "week"})
+		phone.settle((*Client).Retry, Order{Key: "week", Outputs: []Output{rows[0], newOutput(11, 1)}})
+		phone.expectQuestion(Order{Key: "again"}, true, ErrMayBePaid, rows[0].Amount)
+	})
+}
+
+func TestCorrectedAmountIsComparedAgain(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone := n.connectPhone(0, lossless)
+		phone.payAndConfirm("advance", newOutput(10, 5))
+		phone.settle((*Client).Pay, Order{Key: "week", Outputs: []Output{newOutput(10, 1<<40)}, IsList: true})
+		phone.expectQuestion(Order{Key: "week", Outputs: buildList(1, 5)}, true, ErrMayBePaid, 5)
+	})
+}
+
+func TestOwnPaymentsFollowAnotherWalletsFirstAttempt(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		order := Order{Key: "invoice", Outputs: []Output{newOutput(10, 1<<40)}}
+		n.connectPhone(0, lossless).settle((*Client).Pay, order)
+		phone := n.restoreFromPhrase(0)
+		phone.payWithNewKey("instead", newOutput(10, 5))
+		n.expectRows(phone.settle((*Client).Retry, order), "rejected/already_rejected")
+		phone.expectQuestion(order, true, ErrMayBePaid, 5)
+	})
+}
+
+func TestSinglePaymentSeesWhatTheEarlierPhonePaidAfterTheRestore(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone := n.restoreFromPhrase(0).queryBalance()
+		n.Require(phone.Close())
+		n.connectPhone(0, lossless).payAndConfirm("first", newOutput(10, 5))
+		phone.start().expectQuestion(Order{Key: "random", Outputs: buildList(1, 5), IsKeyNew: true, MayBeRerun: true}, false, ErrMayBePaid, 5)
+	})
+}
+
+func TestPaymentThatWasLeftToAPayoutIsQuestionedUnderANewKey(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		rows, phone := buildList(1, 5), n.connectPhone(0, lossless)
+		n.ApprovePayout(ledger.PayoutID(DerivePayoutID("week")), 0, convertOutputs(rows))
+		n.expectRows(phone.settle((*Client).Pay, Order{Key: "first", Outputs: rows}), "rejected/needs_payout")
+		_, err := phone.Pay(Order{Key: "second", Outputs: rows})
+		n.expectError(err, ErrMayBePaid)
+	})
+}
+
 func TestConsentAppliesOnlyToItsPlan(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone, order := n.connectPhone(0, lossless), Order{Key: "week 2", Outputs: buildList(2, 5)}

@@ -36,9 +36,8 @@ type readingState struct {
 type paidLogRecord struct {
 	Reading readingState            `json:"reading,omitzero"`
 	Reader  orderbook.HistoryReader `json:"history_reader,omitzero"`
-	// IsRequested is set once an order has asked for the entries. NeedsTakeover makes that wait for the takeover.
-	IsRequested   bool `json:"history_requested,omitempty"`
-	NeedsTakeover bool `json:"history_needs_takeover,omitempty"`
+	// IsRequested is set once an order has asked for the entries.
+	IsRequested bool `json:"history_requested,omitempty"`
 	// HasPaidLog is false in the account of release 0.5.0 or earlier, which logged no pruned order. Those had numbers below
 	// UnloggedNumber, and entries below the index UnloggedEnd.
 	HasPaidLog     bool   `json:"paid_log,omitempty"`
@@ -184,20 +183,20 @@ func (l *paidLog) findGapEnd(window time.Duration) uint64 {
 	return l.countUnread(window)
 }
 
-// needsReading reports whether the log is not yet as complete as it can be. With needsTakeover it is not
-// complete while another wallet can still pay.
-func (l *paidLog) needsReading(needsTakeover bool) bool {
-	return l.canReadFurther() || needsTakeover && (l.book.IsTakingOver() || !l.book.Synchronized) || l.book.IsTakingOver() && !l.book.Synchronized
+// needsReading reports whether the log is not yet as complete as it can be. It is not while an earlier wallet can still
+// pay. With needsStatement, it is not before a new wallet knows whether its account has a history either.
+func (l *paidLog) needsReading(needsStatement bool) bool {
+	return l.canReadFurther() || l.book.IsTakingOver() || needsStatement && !l.book.Synchronized
 }
 
 // requestReading starts or resumes the reading for which needsReading has returned true.
-func (l *paidLog) requestReading(needsTakeover bool) {
-	l.IsRequested, l.NeedsTakeover, l.Reading.IsActive = true, l.NeedsTakeover || needsTakeover, true
+func (l *paidLog) requestReading() {
+	l.IsRequested, l.Reading.IsActive = true, true
 	l.batch.stageAccount()
 }
 
 func (l *paidLog) isReading() bool {
-	return l.IsRequested && l.needsReading(l.NeedsTakeover) && !l.book.IsReplaced
+	return l.IsRequested && l.needsReading(true) && !l.book.IsReplaced
 }
 
 // canRequestPage reports whether the next page, or the statement before the first, can be requested.

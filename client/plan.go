@@ -220,7 +220,7 @@ func (e *orderEntry) checkAttempt(planned *attempt, order Order) error {
 	case e.book.IsForgotten(planned.Order):
 		return ErrKeyMayBeForgotten
 	case compared.needsReading:
-		return e.startReading(planned.IsList)
+		return e.startReading()
 	case order.PlanDigest != "" && order.PlanDigest != e.describeAttempt(planned).Digest:
 		return ErrPlanChanged
 	case order.ContinuesLatestList && (compared.hasGap || planned.previous == nil && compared.dismissedCount == 0):
@@ -234,11 +234,10 @@ func (e *orderEntry) checkAttempt(planned *attempt, order Order) error {
 	return ErrMayBePaid
 }
 
-// startReading returns ErrReadingHistory, unless storage fails. A list waits for the takeover too, so that no other wallet
+// startReading returns ErrReadingHistory, unless storage fails. The order waits for the takeover too, so that no other wallet
 // can pay it after the reading.
-func (e *orderEntry) startReading(needsTakeover bool) error {
-	if e.paidLog.requestReading(needsTakeover); needsTakeover {
-		e.hurryTakeover()
-	}
+func (e *orderEntry) startReading() error {
+	e.paidLog.requestReading()
+	e.hurryTakeover()
 	return cmp.Or(e.committer.commit(), ErrReadingHistory)
 }

@@ -30,4 +30,4 @@ The wallet knows whether an entry's order ID is comparable with its own by signi
 
 ## Cost
 
-Derived, not measured: a restored wallet's first list waits two slots for each packet of the last 35 days, where it used to stop at the latest list, and not to wait at all with `--repeat`. Its first payment to a typed account waits for the same reading, which takes at most 19 minutes after single payments alone. A sale and an active wallet's list send the same packets as before.
+Derived, not measured: a restored wallet's first list waits two slots for each packet of the last 35 days, where it used to stop at the latest list, and not to wait at all with `--repeat`. Its first payment to a typed account waits for the takeover and the same reading, which takes at most 19 minutes after single payments alone. A sale and an active wallet's list send the same packets as before.

@@ -52,6 +52,8 @@ type Row struct {
 	IsAbandoned bool `json:"abandoned,omitempty"`
 	// Source is set in an inherited row: ownSource, or the ID in hexadecimal of the payout under which it got its outcome.
 	Source string `json:"source,omitempty"`
+	// AttemptEnd is 1 + the Number of the attempt in which an inherited row got its outcome, or 0 if that is not known.
+	AttemptEnd uint64 `json:"attempt_end,omitempty"`
 	// IsReversed marks a dropped row whose payout has since paid its recipient again, which it does only after a reversal.
 	IsReversed bool `json:"reversed,omitempty"`
 

@@ -16,11 +16,15 @@ const ownSource = "own"
 
 func (o *Order) getSource() string { return cmp.Or(hex.EncodeToString(o.PayoutID), ownSource) }
 
-// ListRowsWithSource returns a copy of the rows in which each has a Source.
+// ListRowsWithSource returns a copy of the rows in which each has a Source, and an AttemptEnd if that is known.
 func (o *Order) ListRowsWithSource() []Row {
 	rows, source := slices.Clone(o.Rows), o.getSource()
 	for index := range rows {
-		rows[index].Source = cmp.Or(rows[index].Source, source)
+		row := &rows[index]
+		if row.Source == "" && !row.IsInherited && o.Key != "" { // A PastOrder has no Key, and may have no Number.
+			row.AttemptEnd = o.Number + 1
+		}
+		row.Source = cmp.Or(row.Source, source)
 	}
 	return rows
 }

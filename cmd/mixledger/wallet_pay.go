@@ -132,6 +132,7 @@ func (c *walletPayCommand) Run(ctx context.Context) error {
 		c.allowRetry(&order)
 	} else if order.SaleID == "" {
 		order.Key, order.IsKeyNew, order.MayBeRerun = strings.ToLower(rand.Text()[:12]), true, true
+		order.PaysAgain = c.PayAgain
 	}
 	order.IsCarried = c.Carry || order.IsCarried && !c.Direct
 	if !order.IsCarried {

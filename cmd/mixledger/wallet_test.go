@@ -227,6 +227,7 @@ func TestWalletRecognisesARepeatedCommand(t *testing.T) {
 	shell.requireSuccess(command, "Queued")
 	shell.requireRefusal(command, "12.50 to "+ledger.FormatAccount(1), "new --id")
 	shell.requireRefusal(command+" --carry", "12.50 to "+ledger.FormatAccount(1))
+	shell.requireSuccess(command+" --pay-again", "Queued")
 	shell.requireSuccess(command+" --id further", "Queued")
 	shell.requireRefusal(command, "12.50 to "+ledger.FormatAccount(1), "new --id")
 	shell.requireSuccess(command+" --id invoice-7", "Queued")

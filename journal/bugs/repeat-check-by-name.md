@@ -9,4 +9,8 @@ After `confirm-new-ids` an old ID paid again. After the upgrade from 0.4.0, a re
 
 **Fix.** [Each row is compared by recipient](../ask-by-recipient.md) with the last 35 days, from any wallet or release. It needs no new conversion, so it also protects wallets that 0.5.0 has converted. That entry has the options and the cost.
 
+**Found in the first version of that fix,** by a language-model tester and by the random model of debts. A row that a later attempt had inherited lost its date, so each now records its attempt. A corrected amount was not compared again.
+A restored wallet dated another phone's order by its own first attempt, and missed what that phone paid before the takeover, so a typed payment now waits for that too. A payment that the ledger had left to a payout passed under a
+new ID once a colleague had paid the row. `pay --pay-again` was ignored without `--id`.
+
 **Tests.** client/earlier_test.go, and `TestKeyThatMayBeForgottenIsRefusedUntilTheUserConfirms`.
