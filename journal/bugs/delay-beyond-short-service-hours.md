@@ -13,3 +13,4 @@
 **Cost.** In a network that is open for under 63 minutes a day, payments are spread over less time.
 
 **Tests.** `TestPaymentsOfAClosureLeaveBeforeTheNextOne` and `TestDepartureOfADelayedPaymentIsNotInAClosure`.
+The tester's script passes in a copy with a longer closure, since its set-up overran the original one on a busy machine.
