@@ -1,11 +1,13 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/ledger"
 )
 
@@ -298,5 +300,17 @@ func TestRetriesOfRelease4AreHistory(t *testing.T) {
 		if plan, err := phone.PlanOrder(Order{Key: "taxi", Outputs: []Output{newOutput(4, 5)}}, true); err != nil || plan.CancelledCount != 1 {
 			n.t.Errorf("the plan is %+v with the error %v, expected one cancelled single payment", plan, err)
 		}
+	})
+}
+
+func TestKnownIssuePaymentBeforeTheFirstBalanceOfANewKeyIsNotCompared(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		n.connectPhone(0, lossless).payAndConfirm("first", newOutput(10, 5))
+		var violation error
+		order := Order{Key: "random", Outputs: buildList(1, 5), IsKeyNew: true, MayBeRerun: true}
+		if _, err := n.replaceKey().enter((*Client).Pay, order); err == nil {
+			violation = errors.New("the repeated payment is queued without a question")
+		}
+		knownissue.ExpectFailure(n.t, violation)
 	})
 }

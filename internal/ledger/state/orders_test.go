@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/ledger"
 	"github.com/bilvana/mixledger/internal/storage/vfs"
 )
@@ -186,6 +187,20 @@ func TestPayoutDecidesARowThatAnotherPayoutHasPaid(t *testing.T) {
 		f.requireOrder(newList(2, 1, 11).withPayout("last"), ledger.OutcomePaidOtherAmount)
 		f.requireOrder(newList(2, 1, 11).withPayout("this").withAfter(3), expected)
 	}
+}
+
+func TestKnownIssuePayoutsAnswerOfFormat5BlocksItsID(t *testing.T) {
+	f := newFormatFixture(t, chain.Format5, 3, 100)
+	f.commitBlock(f.signApproval(approval{name: "last", payers: []uint32{0}, rows: buildRows(1, 10)})...)
+	f.commitBlock(f.signApproval(approval{name: "this", payers: []uint32{0}, rows: buildRows(1, 11)})...)
+	f.requireOrder(newList(1, 1, 10).withPayout("last"), paidNow)
+	f.state.next.protocol = &chain.Protocol{Format: chain.Format6, FormatHeight: 4, Parameters: new(chain.GetDefaultParameters(""))}
+	f.commitCancels(1)
+	var violation error
+	if outcome := f.commitBlock(f.signNext(ledger.UnsignedTransaction(newList(1, 1, 11).withPayout("this"))))[0].Outcomes[0]; outcome != paidNow {
+		violation = errors.New(outcome.String())
+	}
+	knownissue.ExpectFailure(t, violation)
 }
 
 func TestCancellationOutlastsThePayoutsDecision(t *testing.T) {
