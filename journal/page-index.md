@@ -48,12 +48,31 @@ Two further bounds keep the same stall from returning with a million phones, of 
 - **A round ends in time.** Even answers from memory take 15 µs each, and more with a sealed view key. A guard that has no time for all answers random batches, so that some phones finish in every slot.
 - **A slot's pages do not evict each other.** 16 blocks for each of 12,500 pages would be twice the cache, and the entries that were loaded first are the ones that every page needs. Pages stay short once a slot has filled half of it.
 
+## Measured
+
+**An hour's peak.** Three validator processes had the default parameters, 60,000 idle accounts and links without delay. 360 blocks held 30,000 payments each, submitted through the API. Of 750 phones, all of one guard,
+a third were paid once, a third five times and a third 180 times. Each then opened its wallet at a random time and called `RequestIncoming`. The exit had one core, and its files had been dropped from the page cache.
+The machine's other cores were saturated. These are one run each, before the two further bounds above. Times are from `Open`, so two slots are 12 to 23 s. Every balance was right.
+
+| the phones open within | balance: p50, p99, max | first payment: p50, p99, max | the exit's CPU time |
+|---|---|---|---|
+| 300 s, with an index of 294 MB | 16.5, 21.3, 22.5 s | 16.5, 21.5, 23.0 s | 5.6 s in 390 s |
+| 60 s, after a restart of the exit, so without an index | 16.7, 21.5, 22.8 s | 18.5, 41.6, 43.1 s | 12.2 s in 155 s |
+
+The latest 50 payments took up to 101 s, at two slots a page. Three phones of the first run had not finished those when it ended, 90 s after the last opening.
+
+**Lossy links.** In one run of `scenarios/readers.toml` on six cores, 1,500 phones of two guards read after 18 slots of 30,000 rows. The balance had a p50 of 18.2 s and a p99 of 27.5 s, and the first payment 18.3 s and 30.1 s.
+
+**Not measured:** 240 validators, a million phones, a slow CPU or a rotating disk.
+
 ## What it reveals
 
 A guard's answers leave a fixed time after the round starts, as before. That time grew by 9 ms, which a late query's page gets for its reads. Reads no longer shift a departure, which they did whenever they took over 27 ms.
 Sizes are unchanged. Whether a page comes with the first answer or with the repeat can show its reader that the exit had not indexed some block. Only the account's owner, or the carrier of its code, sees that.
 
 ## What still waits
+
+An exit answers from the block that it has just executed, which no stage has loaded. If that block is large and has an entry of the account, a carried history code gets the statement without its newest page. The next code asks for that page.
 
 An exit holds a slot's replies by up to 0.45 s while it [fetches coded blocks](../docs/protocol/storage.md#reads) for a request that it answers itself. Such a request takes a fresh exit each time, so a cache does not help its repeat.
 The hold ends before the middles' wait does. A guard's queries no longer cause it.
