@@ -33,8 +33,8 @@ type comparison struct {
 	order Order
 	// rowsByRecipient holds the indexes of the queued rows.
 	rowsByRecipient map[uint32][]int
-	// isAttempted and isOutputAttempted hold the recipients and rows of the previous attempt. The user has decided about the
-	// older payments to those recipients, but not about one that equals a new row.
+	// isAttempted and isOutputAttempted hold the recipients of the previous attempt, and its rows if it has IsCompared. An
+	// older payment to such a recipient raises a question only if it equals another row.
 	isAttempted       map[uint32]bool
 	isOutputAttempted map[ledger.Output]bool
 	// usesPromise is set if only Client.ConfirmNewKeys says that no other wallet has paid the key.
@@ -71,6 +71,7 @@ type shownRow struct {
 // the rows that may be paid.
 func (e *orderEntry) compareWithEarlier(planned *attempt, order Order, logged []*orderbook.PastOrder) *comparison {
 	c := e.newComparison(planned, order, logged)
+	c.IsCompared = c.previous == nil || c.previous.IsCompared || c.isRetry // Only a retry queues, and so compares, the refused rows.
 	if len(c.rowsByRecipient) == 0 {
 		return c
 	}
@@ -115,7 +116,7 @@ func (e *orderEntry) newComparison(planned *attempt, order Order, logged []*orde
 	if previous != nil {
 		for _, row := range previous.Rows {
 			if row.Status != orderbook.StatusDismissed {
-				c.isAttempted[row.Recipient], c.isOutputAttempted[row.GetOutput()] = true, true
+				c.isAttempted[row.Recipient], c.isOutputAttempted[row.GetOutput()] = true, previous.IsCompared
 			}
 			c.isShown[shownRow{id: row.TransactionID, Output: row.GetOutput()}] = true
 		}
@@ -390,6 +391,7 @@ func (c *comparison) checkCompleteness(log *paidLog, isOffline bool) {
 		mayFollowEntries := !isFirst && (c.laterIndex != math.MaxUint64 || c.previous.Since < book.UnknownEnd)
 		// An answer that was given in advance covers what is not read. One that was given to a plan covers only that plan.
 		isAnswered := order.PlanDigest == "" && (isNewList && order.IsRepeat && !mayRepeatOtherWallet || !c.IsList && order.PaysAgain)
+		c.IsCompared = c.IsCompared && isAnswered
 		c.needsReading = c.usesPromise || (mayRepeatOtherWallet || mayFollowEntries || isNewList) && !isAnswered
 		return
 	}

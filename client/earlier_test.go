@@ -156,6 +156,20 @@ func TestLaterAttemptOfAnOlderListCountsAsALaterPayment(t *testing.T) {
 	})
 }
 
+func TestRetryAsksWhatItsFirstAttemptDidNot(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone, rows := n.connectPhone(0, lossless), buildList(2, openingBalance/2)
+		phone.payAndConfirm("north", rows...)
+		phone.settle((*Client).Pay, Order{Key: "renamed", Outputs: rows, IsRepeat: true})
+		phone.settle((*Client).Retry, Order{Key: "renamed"})
+		readWallet(phone, func(w *wallet) bool { // As release 0.5.0 stored it.
+			w.history.byKey["renamed"].IsCompared = false
+			return true
+		})
+		phone.expectQuestion(Order{Key: "renamed"}, true, ErrMayBePaid, openingBalance)
+	})
+}
+
 func TestCorrectedAmountIsComparedAgain(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		phone := n.connectPhone(0, lossless)

@@ -162,6 +162,8 @@ type Order struct {
 	FirstDistance uint64 `json:"first_distance,omitempty"`
 	// NeedsAmounts is set once an exit has failed to unpack rows of the order in ledger.PackingRecipients.
 	NeedsAmounts bool `json:"needs_amounts,omitempty"`
+	// IsCompared is set by the caller if the user has seen, or waived, the earlier payments that the rows may repeat.
+	IsCompared bool `json:"compared,omitempty"`
 	// OverridesPayout gives each part with an After ledger.OrderPart.OverridesPayout.
 	OverridesPayout bool `json:"overrides_payout,omitempty"`
 
