@@ -204,3 +204,20 @@ func TestKnownIssueCodeOfAnEarlierRestoreStopsTheLaterOne(t *testing.T) {
 		knownissue.ExpectFailure(n.t, violation)
 	})
 }
+
+func TestKnownIssueReceiptOfAVoidCodeLeavesItOpenOnAReplacedPhone(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		lost, seller := n.openOfflinePhone(0), n.connectPhone(1, lossless)
+		code := lost.signCode("code", newOutput(1, 5), "")
+		restored := n.restoreFromPhrase(0)
+		restored.payAndConfirm("takeover", newOutput(2, 1))
+		restored.payAndConfirm("later", newOutput(2, 2))
+		_, err := lost.AcceptReceiptCode(seller.carry(code, StatusCancelled, recoveryTimeout).ReceiptCode)
+		n.expectError(err, ErrReplaced)
+		var violation error
+		if !lost.hasStatus("code", StatusDismissed) {
+			violation = errors.New("the void code has no outcome after its receipt")
+		}
+		knownissue.ExpectFailure(n.t, violation)
+	})
+}

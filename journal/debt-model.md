@@ -28,5 +28,7 @@ Against the first version of [asking by recipient](ask-by-recipient.md), 39 of 3
 
 ## What it leaves out
 
-It has no payouts, sales, lost packets or records of 0.4.0, and never runs two phones at once. It does not parse the commands' flags. Two debts never have equal amounts, so it does not count needless questions.
+A tester, also a language model, then found further double payments that these cases had missed or met only rarely. They needed a corrected amount, a retry after a later payment, a payout or records of an earlier release.
+
+The model has no payouts, sales, lost packets or records of 0.4.0, and never runs two phones at once. It does not parse the commands' flags. Two debts never have equal amounts, so it does not count needless questions.
 It makes no repeat that the documentation calls two debts: a single payment under a second ID, without an ID after an hour, or with another amount than its row.
