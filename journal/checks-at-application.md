@@ -52,3 +52,5 @@ A candidate that answers, but cannot link or catch up, halts a chain that needs 
 ## Simulation
 
 One seed in 16 is a *departure*: after an approval, under a third of the stake and some candidates stop for good, and one proposer skips every check. Blocks must continue, and the change must apply if an independent rule finds it safe.
+
+At 425eb2de the first 8,000 seeds passed, and so did 2,000 with `--departures`. The first 100,000 were not repeated.
