@@ -54,3 +54,4 @@ A candidate that answers, but cannot link or catch up, halts a chain that needs 
 One seed in 16 is a *departure*: after an approval, under a third of the stake and some candidates stop for good, and one proposer skips every check. Blocks must continue, and the change must apply if an independent rule finds it safe.
 
 At 425eb2de the first 8,000 seeds passed, and so did 2,000 with `--departures`. The first 100,000 were not repeated.
+Departures detect the removal of the check of the quorum, of the voters' check, and of that of stale newcomers. They rarely reach a growth beyond a third, so that rule has only `TestGrowthWaitsUntilAThirdOfTheNewStakeHoldsTheChain`.

@@ -62,10 +62,6 @@ var mutations = []mutation{
 	{departureMutationPrefix + "newcomer without a signing state counts as a voter", sim.ViolationLiveness, []sourceEdit{
 		{"internal/chain/continuity.go", "responders.Subtract(presence.Stale)", "responders"},
 	}},
-	{departureMutationPrefix + "growth needs no trusted third", sim.ViolationLiveness, []sourceEdit{
-		{"internal/chain/continuity.go", "!next.IncludesHonest(stake) &&", "false &&"},
-		{"internal/chain/continuity.go", "!next.IncludesHonest(stake) {", "false {"},
-	}},
 	{"no stale-disk guard", sim.ViolationFork, []sourceEdit{
 		{"internal/consensus/signer/signer.go", "s.GetDiskState() == protocol.DiskTrusted && ", ""},
 	}},
