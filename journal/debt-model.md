@@ -26,6 +26,9 @@ Against the first version of [asking by recipient](ask-by-recipient.md), 39 of 3
 - A restored wallet made a typed payment after it had read an hour of its history, or none.
 - Two lists that shared a paid account counted as distinct, so a file under another list's name paid its other rows again.
 
+After those fixes and the tester's, 2 of 10,000 cases on new seeds failed. In the two that were read (206415 and 207013), a paid row with an edited amount was entered under the name of a later list that has its recipient.
+That is a known issue, with `TestKnownIssueEditedRowUnderALaterListsNameIsPaidAgain`.
+
 ## What it leaves out
 
 A tester, also a language model, then found further double payments that these cases had missed or met only rarely. They needed a corrected amount, a retry after a later payment, a payout or records of an earlier release.
