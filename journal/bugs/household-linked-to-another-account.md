@@ -14,7 +14,8 @@
 A new language-model tester broke the first version in six ways. An unlink left an uploaded payout waiting, so it now withdraws every unapproved payout request that pays the account. A row with a code and an account
 was linked although the ledger had refused the code, so that account is now only a claim of the grant, which the job links once the phone's key is proven to hold it. A settlement read its bank accounts from a hidden column, which it now refuses.
 A corrected reference left the API's row with the first household's account, so it now drops unapproved rows as an unlink does. A register ignored conditional strikes, comments, merged cells and stray quotes, which it now refuses.
-A link of 0.5.0 stayed once another phone had got the account. If that phone's refused request is in the records, the link is now removed, since the console cannot know which household is right.
+A link of 0.5.0 stayed once another phone had got the account. If that phone's refused request is in the records, the link now waits for a registrar, and gets no new row meanwhile. Removing it was tried first, but a further tester showed that
+the records look the same when the refused request was the mistake. That tester also found that the test for stray quotes refused an address of two lines, so it now needs an account or a code in the cell.
 
 **Considered.** Storing the import and letting its job link the accounts would work without a connection, but a file would then be half accepted, and a household would need a third state.
 

@@ -8,3 +8,5 @@ import "fmt"
 func Exec(path string) error {
 	return fmt.Errorf("the network has upgraded; start %s in place of this program", path)
 }
+
+func checkModifiers(string) error { return nil }

@@ -49,3 +49,12 @@ func checkExclusiveOwner(path string, info fs.FileInfo) error {
 	}
 	return nil
 }
+
+// checkModifiers returns the error that Exec would for the owner and the mode of path.
+func checkModifiers(path string) error {
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	return checkExclusiveOwner(path, info)
+}

@@ -6,7 +6,10 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+
+	"github.com/bilvana/mixledger/internal/chain"
 )
 
 // The files are not programs, so a missing check gives another error and does not replace the test's process.
@@ -36,4 +39,17 @@ func TestExecRefusesWhatAnotherUserCanHaveChosen(t *testing.T) {
 			requireError(t, Exec(path), testCase.expected)
 		})
 	}
+}
+
+func TestBinaryThatExecWouldRefuseDoesNotCountAsStaged(t *testing.T) {
+	store, upgrade := Store{NodeDirectory: t.TempDir()}, &chain.Upgrade{Format: chain.CurrentFormat + 1}
+	requireError(t, errors.Join(os.Mkdir(store.getPath(""), 0o700), os.WriteFile(store.getPath(uploadName), []byte("text"), 0o700)), "")
+	hash, err := HashFile(store.getPath(uploadName))
+	upgrade.Binaries = []chain.Hash{hash}
+	requireError(t, errors.Join(err, os.Rename(store.getPath(uploadName), store.getPath(buildName(stagedPrefix, upgrade.Format, hash)))), "")
+	_, err = store.VerifyStaged(upgrade)
+	requireError(t, errors.Join(err, os.Chmod(store.getPath(""), 0o770)), "")
+	_, err = store.VerifyStaged(upgrade)
+	requireError(t, err, "other users can modify")
+	requireError(t, store.Stage(t.Context(), upgrade, strings.NewReader("text")), "other users can modify")
 }

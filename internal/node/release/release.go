@@ -90,6 +90,9 @@ func (s Store) Stage(ctx context.Context, upgrade *chain.Upgrade, binary io.Read
 	if err != nil {
 		return err
 	}
+	if err := checkModifiers(s.getPath("")); err != nil {
+		return err
+	}
 	digest, path := sha256.New(), s.getPath(uploadName)
 	defer os.Remove(path) // It is absent after a success.
 	err = vfs.StreamFileAtomic(files, uploadName, func(file *io.OffsetWriter) error {
@@ -174,7 +177,7 @@ func (s Store) VerifyStaged(upgrade *chain.Upgrade) (chain.Hash, error) {
 	if err := s.verifyFile(name, hash); err != nil {
 		return hash, errors.Join(err, os.Remove(s.getPath(name)))
 	}
-	return hash, nil
+	return hash, errors.Join(checkModifiers(s.getPath("")), checkModifiers(s.getPath(name)))
 }
 
 // Activate makes FindSuccessor return the binary of VerifyStaged from now on, and deletes every other one.

@@ -33,8 +33,8 @@ func (a *attempt) unlinkUnopenedAccounts(ctx context.Context) error {
 	})
 }
 
-// unlinkContestedAccounts repairs such a link after the ledger has opened the account for another household's phone.
-func (a *attempt) unlinkContestedAccounts(ctx context.Context) error {
+// markContestedAccounts finds such a link after the ledger has opened the account for another household's phone.
+func (a *attempt) markContestedAccounts(ctx context.Context) error {
 	var grants []records.Grant
 	err := a.store.View(ctx, func(tx *records.Tx) (err error) {
 		grants, err = tx.ListContestingGrants()
@@ -59,7 +59,7 @@ func (a *attempt) unlinkContestedAccounts(ctx context.Context) error {
 	return a.store.Update(ctx, func(tx *records.Tx) (err error) {
 		for index, grant := range grants {
 			if account, found := owners.Accounts[keys[index]]; found {
-				err = errors.Join(err, tx.ResolveContest(grant, account))
+				err = errors.Join(err, tx.MarkContested(grant, account))
 			}
 		}
 		return err

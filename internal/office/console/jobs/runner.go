@@ -292,7 +292,7 @@ func (a *attempt) checkOffice(ctx context.Context) error {
 		err = a.unlinkUnopenedAccounts(ctx)
 	}
 	if err == nil {
-		err = a.unlinkContestedAccounts(ctx)
+		err = a.markContestedAccounts(ctx)
 	}
 	if err == nil {
 		err = a.reconcileRequests(ctx)

@@ -23,6 +23,8 @@ type Household struct {
 	Reference, Name string
 	// Account is nil until the ledger has opened one.
 	Account *uint32
+	// ContestedBy is the reference of another household that may own Account, or empty. The API then takes no row for it.
+	ContestedBy string
 	// AwaitsProof makes SaveHouseholds compare Account with a stored one, but not store it.
 	AwaitsProof bool
 	// FrozenBy is the role that had frozen the account in the block with CheckedHeight and the time CheckedAt, or 0.
@@ -32,13 +34,13 @@ type Household struct {
 }
 
 const (
-	householdColumns = `id, reference, name, account, frozen_by, checked_at, checked_height`
+	householdColumns = `id, reference, name, account, frozen_by, checked_at, checked_height, contested_by`
 	selectHousehold  = `SELECT ` + householdColumns + ` FROM households `
 	lacksGrant       = `NOT EXISTS (SELECT 1 FROM grants WHERE household_id = id AND code != '')`
 )
 
 func (h *Household) listFields() []any {
-	return []any{&h.ID, &h.Reference, &h.Name, &h.Account, &h.FrozenBy, &h.CheckedAt, &h.CheckedHeight}
+	return []any{&h.ID, &h.Reference, &h.Name, &h.Account, &h.FrozenBy, &h.CheckedAt, &h.CheckedHeight, &h.ContestedBy}
 }
 
 func (h *Household) buildSearchText() string { return foldForSearch(h.Reference + " " + h.Name) }
@@ -95,10 +97,10 @@ func (t *Tx) SearchHouseholds(text string, account *uint32, count int) ([]Househ
 		ORDER BY (account = ?1) IS TRUE OR normalized_reference = ?3 DESC, id LIMIT ?4`, account, foldForSearch(text), payout.NormalizeReference(text), count)
 }
 
-// ListReferences returns the reference of each account that belongs to a household.
+// ListReferences returns the reference of each account that belongs to a household, and is not contested.
 func (t *Tx) ListReferences() (map[uint32]string, error) {
 	households, err := queryRows(t, func(h *Household) []any { return []any{&h.Account, &h.Reference} },
-		`SELECT account, reference FROM households WHERE account IS NOT NULL`)
+		`SELECT account, reference FROM households WHERE account IS NOT NULL AND contested_by = ''`)
 	references := make(map[uint32]string, len(households))
 	for _, household := range households {
 		references[*household.Account] = household.Reference
@@ -120,19 +122,25 @@ func (t *Tx) ListImportedHouseholdsFrom(firstAccount uint32) ([]Household, error
 
 // ListContestingGrants returns the requests that 0.5.0 refused because the phone's account belonged to another household.
 func (t *Tx) ListContestingGrants() ([]Grant, error) {
-	return queryRows(t, (*Grant).listFields, selectGrant+`WHERE period IS NULL AND account IS NULL AND problem = ?`, foreignAccountProblem)
+	return queryRows(t, (*Grant).listFields, selectGrant+`WHERE period IS NULL AND claimed_account IS NULL AND account IS NULL AND problem = ?`, foreignAccountProblem)
 }
 
-// ResolveContest deletes grant, one of ListContestingGrants whose phone holds account. It unlinks that account from a
-// household for which no grant has proven it.
-func (t *Tx) ResolveContest(grant Grant, account uint32) error {
+// MarkContested ends the listing of grant, one of ListContestingGrants whose phone holds account. It sets ContestedBy of
+// the household with that account, unless a grant has proven its link. The records cannot tell which household is right.
+func (t *Tx) MarkContested(grant Grant, account uint32) error {
 	holder, err := queryRow(t, (*Household).listFields, selectHousehold+`WHERE account = ? AND `+lacksGrant, account)
 	if err == nil {
-		err = t.UnlinkAccount("", holder)
+		subject := fmt.Sprintf("the households %s and %s claim account %s", holder.Reference, grant.Reference, ledger.FormatAccount(account))
+		err = errors.Join(t.SetContestedBy(holder.ID, grant.Reference), t.DiscardUnapprovedRows(holder, "stopped, since "+subject), t.LogEvent("", "found that", subject))
 	} else if errors.Is(err, ErrNotFound) {
 		err = nil
 	}
-	return errors.Join(err, t.execute(`DELETE FROM grants WHERE household_id = ? AND blinded = ?`, grant.ID, grant.Blinded))
+	return errors.Join(err, t.execute(`UPDATE grants SET claimed_account = ? WHERE household_id = ? AND blinded = ?`, account, grant.ID, grant.Blinded))
+}
+
+// SetContestedBy stores reference as the ContestedBy of the household with id.
+func (t *Tx) SetContestedBy(id int64, reference string) error {
+	return t.execute(`UPDATE households SET contested_by = ? WHERE id = ?`, reference, id)
 }
 
 // UnlinkAccount logs that the account of household is not its own, and removes it with its grant and its unapproved rows.
@@ -142,7 +150,7 @@ func (t *Tx) UnlinkAccount(userName string, household Household) error {
 		t.DiscardUnapprovedRows(household, "stopped by the removal of "+subject),
 		t.execute(`UPDATE jobs SET state = 'done', message = '' WHERE subject = ? AND state = 'failed'`, FormatHouseholdSubject(household.ID)),
 		t.execute(`DELETE FROM grants WHERE household_id = ?`, household.ID),
-		t.execute(`UPDATE households SET account = NULL, frozen_by = 0, checked_at = 0, checked_height = 0 WHERE id = ?`, household.ID),
+		t.execute(`UPDATE households SET account = NULL, contested_by = '', frozen_by = 0, checked_at = 0, checked_height = 0 WHERE id = ?`, household.ID),
 		t.LogEvent(userName, "unlinked", subject))
 }
 

@@ -56,4 +56,7 @@ ALTER TABLE users ADD is_locked INTEGER NOT NULL DEFAULT 0;
 -- The account that an import names beside the code. The household gets it only if the phone holds it.
 ALTER TABLE grants ADD claimed_account INTEGER;
 
+-- The household whose phone holds this one's account, by a request that 0.5.0 refused. A registrar decides.
+ALTER TABLE households ADD contested_by TEXT NOT NULL DEFAULT '';
+
 PRAGMA user_version = 2;

@@ -111,6 +111,21 @@ func (c *call) renameHousehold() error {
 	return c.redirect(string(records.FormatHouseholdSubject(renamed.ID)))
 }
 
+// confirmAccount decides that a contested account is the household's.
+func (c *call) confirmAccount() error {
+	err := c.update(func(tx *records.Tx) error {
+		household, err := tx.GetHousehold(c.getID())
+		if err != nil || household.ContestedBy == "" {
+			return err
+		}
+		return errors.Join(tx.SetContestedBy(household.ID, ""), c.logEvent(tx, "confirmed the account of", formatHousehold(household)))
+	})
+	if err != nil {
+		return err
+	}
+	return c.redirect(string(records.FormatHouseholdSubject(c.getID())))
+}
+
 // unlinkAccount undoes a wrong link, if the form names the account that the household has.
 func (c *call) unlinkAccount() error {
 	subject := records.FormatHouseholdSubject(c.getID())

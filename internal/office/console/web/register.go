@@ -69,7 +69,7 @@ func readRegisterTable(table sheet.Table) (rows []*importedRow, _ error) {
 			} else if header != nil && aboveHeader != nil {
 				rows = append(rows, aboveHeader)
 			}
-		case table.Delimiter != 0 && slices.ContainsFunc(row.Cells, hasQuotedRow(table.Delimiter, len(header))):
+		case table.Delimiter != 0 && slices.ContainsFunc(row.Cells, hasQuotedRow(table.Delimiter)):
 			rows = append(rows, &importedRow{number: row.Number, problem: errors.New(
 				"a quoted cell spans several lines and contains another row; remove the stray quotes, such as ditto marks")})
 		case row.Err != nil || slices.ContainsFunc(row.Cells, func(cell sheet.Cell) bool { return strings.TrimSpace(cell.Value) != "" }):
@@ -88,10 +88,12 @@ func isAccountOrCode(cell sheet.Cell) bool {
 	return code != "" || err == nil
 }
 
-// hasQuotedRow returns a test for a cell of several lines with the delimiters of a whole row, which two stray quotes produce.
-func hasQuotedRow(delimiter rune, columnCount int) func(sheet.Cell) bool {
+// hasQuotedRow returns a test for a cell of several lines with an account or a code in it, which two stray quotes produce.
+func hasQuotedRow(delimiter rune) func(sheet.Cell) bool {
+	isSeparator := func(character rune) bool { return character == delimiter || character == '\n' }
 	return func(cell sheet.Cell) bool {
-		return strings.Contains(cell.Value, "\n") && strings.Count(cell.Value, string(delimiter)) >= columnCount-1
+		return strings.Contains(cell.Value, "\n") && strings.ContainsRune(cell.Value, delimiter) &&
+			slices.ContainsFunc(strings.FieldsFunc(cell.Value, isSeparator), func(field string) bool { return isAccountOrCode(sheet.Cell{Value: field}) })
 	}
 }
 

@@ -66,6 +66,7 @@ func TestRegisterIsReadAsItsAuthorSeesIt(t *testing.T) {
 			return file.SetSheetVisible("Sheet1", false)
 		}, outdated, current))
 		s.requirePage("registrar", "/households/1", "Account 100008")
+		s.submitForm("registrar", "/imports", "file", "household,name,account,address\nH-1,Omar,100105,\"Block 4, Street 2,\nCamp A, North\"\n")
 	})
 }
 
@@ -189,7 +190,7 @@ func TestCorrectedReferenceDropsTheRowThatNamedIt(t *testing.T) {
 	})
 }
 
-func TestStoredLinkThatAnotherPhoneContestsIsRemoved(t *testing.T) {
+func TestStoredLinkThatAnotherPhoneContestsWaitsForARegistrar(t *testing.T) {
 	runSite(t, 1, func(_ *testing.T, s *site) {
 		s.importHouseholds(1)
 		s.update(func(tx *records.Tx) error { // Release 0.5.0 stored no period.
@@ -201,8 +202,12 @@ func TestStoredLinkThatAnotherPhoneContestsIsRemoved(t *testing.T) {
 			return errors.Join(err, tx.AnswerGrants(grants))
 		})
 		s.submitForm("finance", "/funds/check")
-		s.requirePage("registrar", "/households/1", "Account none yet")
-		s.submitForm("registrar", "/households/2/renew", "code", s.buildPhoneCode(0))
-		s.requirePage("registrar", "/households/2", "Account 100008")
+		client := s.startAPIClient()
+		client.callOperation("createPayout", nil, "name", "w1")
+		client.callOperation("setRows", buildRows("H-0", "10"), "name", "w1").require(http.StatusUnprocessableEntity, "K-7")
+		s.requirePage("registrar", "/households/1", "presented for household K-7", "Account 100008")
+		s.submitForm("registrar", "/households/1/confirm")
+		s.submitForm("finance", "/funds/check")
+		client.callOperation("setRows", buildRows("H-0", "10"), "name", "w1").require(http.StatusOK)
 	})
 }

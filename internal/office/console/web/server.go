@@ -98,6 +98,7 @@ func listRoutes() []route {
 		{"POST /households/new", registrar, (*call).enrolHousehold},
 		{"GET /households/{id}", registrar, (*call).showHousehold},
 		{"POST /households/{id}", registrar, (*call).renameHousehold},
+		{"POST /households/{id}/confirm", registrar, (*call).confirmAccount},
 		{"POST /households/{id}/unlink", registrar, (*call).unlinkAccount},
 		{"POST /households/{id}/check", registrar, (*call).checkHousehold},
 		{"POST /households/{id}/freeze", registrar, (*call).freezeHousehold},
