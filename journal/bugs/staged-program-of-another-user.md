@@ -10,6 +10,6 @@
 
 **Considered.** Executing the file's own descriptor names the process after the descriptor's number, and does not stop a hard link to a program of root. The owner of the directory decides both.
 
-**Cost.** A `releases` directory or a binary that a group can write is refused. The validator creates neither.
+**Cost.** A `releases` directory or a binary that a group can write is refused. The validator creates neither. A new language-model tester showed that the first version refused them only at the switch, which halted the chain, so staging and the check before the switch now apply the same rule (`TestBinaryThatExecWouldRefuseDoesNotCountAsStaged`).
 
 **Test.** `TestExecRefusesWhatAnotherUserCanHaveChosen`. The review's test passes too.

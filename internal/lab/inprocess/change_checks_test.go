@@ -2,12 +2,14 @@ package inprocess
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/bilvana/mixledger/internal/chain"
+	"github.com/bilvana/mixledger/internal/lab/knownissue"
 	"github.com/bilvana/mixledger/internal/node"
 	"github.com/bilvana/mixledger/internal/transport/udp"
 )
@@ -229,5 +231,22 @@ func TestMoveBackOutlastsAnInterruptedMove(t *testing.T) {
 		height := n.GetStatus(0).Height
 		n.WaitForStatus(0, "further blocks", func(status node.Status) bool { return status.Height >= height+4 })
 		n.requireAddress(movedIndex, address)
+	})
+}
+
+func TestKnownIssueOneFailureRightAfterAGrowthHaltsTheChain(t *testing.T) {
+	t.Parallel()
+	Run(t, 3, func(t *testing.T, n *Network) {
+		number := n.OpenProposal(0, chain.Proposal{Add: []chain.Member{n.startCandidate(3), n.startCandidate(3)}})
+		n.ApproveProposal(number, 0, 1, 2)
+		n.WaitForProposalState(0, number, chain.ProposalApplied)
+		n.StopValidators(2)
+		height := n.GetStatus(0).Height
+		time.Sleep(5 * time.Minute)
+		var violation error
+		if n.GetStatus(0).Height <= height+1 {
+			violation = errors.New("stake 8 of 9 has run for 5 minutes, and has saved no block")
+		}
+		knownissue.ExpectFailure(t, violation)
 	})
 }
