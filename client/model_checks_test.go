@@ -125,14 +125,14 @@ func (m *accountModel) checkLedger() {
 				if earlier.outcome == ledger.OutcomeConfirmed && earlier.Recipient == row.Recipient {
 					total += earlier.Amount
 				}
-				if total > debt.maxTotals[row.Recipient] {
-					t.Fatalf("%s has paid %d to %d, which is more than any of its files", debt.key, total, row.Recipient)
-				}
 				isRefusal := earlier.outcome.IsFirstExecution() ||
 					earlier.outcome == ledger.OutcomeCancelled || earlier.outcome == ledger.OutcomeRejectedBefore
 				if earlier.overlaps(row, debt.isList) && (earlier.outcome == ledger.OutcomeConfirmed || isRefusal && earlier.entryIndex >= debt.retryCount) {
 					t.Fatalf("%s has paid %+v after %+v", debt.key, row, earlier)
 				}
+			}
+			if total > debt.maxTotals[row.Recipient] {
+				t.Fatalf("%s has paid %d to %d, which is more than any of its files", debt.key, total, row.Recipient)
 			}
 		}
 	}

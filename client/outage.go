@@ -23,8 +23,6 @@ const (
 	maxSpread      = time.Hour
 	// maxConnectTime exceeds the time that a phone with a link takes to reach an entry, also a backup or over the fallback.
 	maxConnectTime = 30 * time.Second
-	// maxExcusedSlots covers the turns before, in and after a brief outage. A phone without a link also skips slots, by its last share.
-	maxExcusedSlots = 3 * chain.MaxSkippedSlots
 )
 
 // onlineRecord is the stored part of an outageTracker.
@@ -145,12 +143,7 @@ func (o *outageTracker) measureOutageAcrossOpen(networkTime time.Time) time.Dura
 // measureOutage returns the time since the last connected packet. A wall clock that has stepped back, as after an
 // empty battery, hides that time, so the size of the step or the monotonic clock stands in for it.
 func (o *outageTracker) measureOutage() time.Duration {
-	return max(o.wallClock.readTime().Sub(o.OnlineAt).Abs(), time.Since(o.connectedAt)) - o.measureSkippedTime()
-}
-
-// measureSkippedTime returns the time since the last connected packet in which the phone has waited for its turn.
-func (o *outageTracker) measureSkippedTime() time.Duration {
-	return time.Duration(min(o.link.CountSkippedSlots(o.connectedAt), maxExcusedSlots)) * o.genesis.Parameters.BlockInterval
+	return max(o.wallClock.readTime().Sub(o.OnlineAt).Abs(), time.Since(o.connectedAt))
 }
 
 // countMissedBlocks measures an outage that spans a reopening of the wallet, which no local clock may show. It returns 0 after the
@@ -180,7 +173,7 @@ func (o *outageTracker) isInOutage() bool {
 // acknowledged since a recent previous packet.
 func (o *outageTracker) takeOnlineProof() bool {
 	now, count := o.wallClock.readTime(), o.link.GetAcknowledgedCount()
-	maxGap := max(maxBriefOutage, 2*o.genesis.Parameters.BlockInterval) + o.measureSkippedTime()
+	maxGap := max(maxBriefOutage, 2*o.genesis.Parameters.BlockInterval)
 	isProven := count != o.acknowledgedCount && now.Sub(o.builtAt).Abs() <= maxGap
 	o.builtAt, o.acknowledgedCount = now, count
 	return o.link.IsConnected() && (isProven || !o.hasConnected)

@@ -2,7 +2,9 @@ package client
 
 import (
 	"errors"
+	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -74,9 +76,12 @@ func TestWaitForASilentEntryCountsFromOpenIfOtherValidatorsAnswer(t *testing.T) 
 	})
 }
 
-func TestSkippedSlotsAreNoOutage(t *testing.T) {
+const turnLength = (chain.MaxSkippedSlots + 1) * slotLength
+
+// isDelayedBetweenTurns reports whether a phone that sends in every eleventh slot delays a payment that it has queued
+// while its link failed for duration.
+func isDelayedBetweenTurns(t *testing.T, duration time.Duration) (isDelayed bool) {
 	runNetwork(t, 1, func(parameters *chain.Parameters) { useShortDelays(parameters); phonenet.DisableLoops(parameters) }, func(n *testNetwork) {
-		const turnLength = (chain.MaxSkippedSlots + 1) * slotLength
 		phone := n.connectPhone(0, lossless)
 		time.Sleep(3 * slotLength)
 		n.Update(func() {
@@ -90,19 +95,49 @@ func TestSkippedSlotsAreNoOutage(t *testing.T) {
 			}
 		})
 		time.Sleep(turnLength)
-		// The link fails for less than maxBriefOutage, and that covers two turns.
 		phone.waitForPacket()
 		time.Sleep(turnLength - slotLength/4)
 		n.Update(func() { phone.socket.IsOffline = true })
 		time.Sleep(slotLength)
 		phone.pay("queued", newOutput(1, 1))
-		time.Sleep(turnLength - slotLength/4)
+		time.Sleep(duration - slotLength)
 		n.Update(func() { phone.socket.IsOffline = false })
-		phone.waitForStatus("queued", StatusConfirmed, 8*turnLength)
-		if leavesAt := readWallet(phone, func(w *wallet) uint64 { return w.history.byKey["queued"].LeavesAt }); leavesAt != 0 {
-			n.t.Errorf("the payment was delayed until slot %d", leavesAt)
+		phone.waitForStatus("queued", StatusConfirmed, 2*maxSpread)
+		isDelayed = readWallet(phone, func(w *wallet) uint64 { return w.history.byKey["queued"].LeavesAt }) != 0
+	})
+	return isDelayed
+}
+
+// turnTrialCount covers the random time that a phone takes to reconnect.
+const turnTrialCount = 12
+
+func countDelaysBetweenTurns(t *testing.T, duration time.Duration) int32 {
+	var count atomic.Int32
+	t.Run("trials", func(t *testing.T) { // It returns once its parallel subtests have.
+		for trial := range turnTrialCount {
+			t.Run(fmt.Sprint(trial), func(t *testing.T) {
+				if isDelayedBetweenTurns(t, duration) {
+					count.Add(1)
+				}
+			})
 		}
 	})
+	return count.Load()
+}
+
+func TestLongOutageOfAPhoneThatTakesTurnsDelaysItsPayment(t *testing.T) {
+	if count := countDelaysBetweenTurns(t, maxBriefOutage*3/2); count < turnTrialCount/2 {
+		t.Errorf("%d of %d payments were delayed", count, turnTrialCount)
+	}
+}
+
+// The link fails for less than maxBriefOutage, and that covers two turns.
+func TestKnownIssueBriefOutageBetweenTurnsDelaysPayments(t *testing.T) {
+	var violation error
+	if count := countDelaysBetweenTurns(t, maxBriefOutage-2*time.Second); count > 0 {
+		violation = fmt.Errorf("%d of %d payments were delayed as after a long outage", count, turnTrialCount)
+	}
+	knownissue.ExpectFailure(t, violation)
 }
 
 // Anybody on the phone's path can forge deferrals, so they cannot count as online time.

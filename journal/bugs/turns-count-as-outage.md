@@ -6,9 +6,10 @@
 
 **Cause.** The wallet measured the time between two connected packets, and a turn can take 110 s.
 
-**Fix.** Slots that the phone has skipped do not count, up to those of three turns. A phone without a link goes on skipping by its last share, so there must be a bound.
+**Tried, and undone.** In 9d855de4 skipped slots did not count, up to those of three turns. But a phone without a link goes on skipping by its last share. A new language-model tester showed that after real outages of 200 and 300 s,
+all 40 phones of an overloaded entry sent their payments at the reconnection, where 37 of 40 others drew a delay. That identifies a phone, which is worse than a delay. A fix needs evidence of the link during the skipped slots, so the bug is open.
 
-**Not fixed.** A wait of over two minutes for a first session still counts, although the entry defers the phone throughout. A deferral is not authenticated. If it counted as online time, whoever is on the phone's path
+**Also open.** A wait of over two minutes for a first session still counts, although the entry defers the phone throughout. A deferral is not authenticated. If it counted as online time, whoever is on the phone's path
 could hold the phone for an hour, release it, and find its account in the next block. A share is authenticated, and an entry can hold packets anyway.
 
-**Tests.** `client.TestSkippedSlotsAreNoOutage`; `TestKnownIssueLongWaitForAnOverloadedEntryDelaysPayments`.
+**Tests.** `TestLongOutageOfAPhoneThatTakesTurnsDelaysItsPayment`, `TestKnownIssueBriefOutageBetweenTurnsDelaysPayments` and `TestKnownIssueLongWaitForAnOverloadedEntryDelaysPayments`.
