@@ -33,8 +33,8 @@ type comparison struct {
 	order Order
 	// rowsByRecipient holds the indexes of the queued rows.
 	rowsByRecipient map[uint32][]int
-	// isAttempted and isOutputAttempted hold the recipients of the previous attempt, and its rows if it has IsCompared. An
-	// older payment to such a recipient raises a question only if it equals another row.
+	// isAttempted and isOutputAttempted hold the recipients of the previous attempt, and its rows if it has IsCompared. The
+	// user has then decided about the older payments that such a row may repeat.
 	isAttempted       map[uint32]bool
 	isOutputAttempted map[ledger.Output]bool
 	// usesPromise is set if only Client.ConfirmNewKeys says that no other wallet has paid the key.
@@ -222,7 +222,7 @@ func (c *comparison) classifyRow(row, old orderbook.Row, other *orderbook.PastOr
 		c.order.MayBeRerun && age < RepeatWindow && isSameAmount && !isCancelled:
 		return QuestionPayAgain
 	case age >= ComparisonWindow || c.order.isSale:
-	case c.isOutputAttempted[row.GetOutput()] || c.isAttempted[row.Recipient] && !isSameAmount:
+	case c.isOutputAttempted[row.GetOutput()]:
 	case c.IsList && other.IsList, (c.IsList || other.IsList) && isSameAmount && !isCancelled:
 		return QuestionIsNew
 	}
@@ -267,7 +267,7 @@ func (c *comparison) markShown(other *orderbook.PastOrder, old orderbook.Row) {
 	if !other.IsRead {
 		c.isShown[shownRow{id: old.TransactionID, Output: old.GetOutput()}] = true
 	}
-	if other.ID != nil && old.MayBePaid() {
+	if other.ID != nil && old.MayBePaid() && old.MayHaveSettledDebt() {
 		c.isShown[shownRow{string(other.ID), old.GetOutput(), old.Offset}] = true
 	}
 }
@@ -363,7 +363,7 @@ func (c *comparison) countRefusals() {
 			c.needsPayout[old.Recipient] = true
 		}
 	}
-	for _, row := range c.Rows {
+	for index, row := range c.Rows {
 		if row.Status != orderbook.StatusQueued {
 			continue
 		}
@@ -374,7 +374,10 @@ func (c *comparison) countRefusals() {
 			c.heldCount++
 		}
 		if c.needsPayout[row.Recipient] && len(c.PayoutID) == 0 {
-			c.payoutRowCount, c.question, c.OverridesPayout = c.payoutRowCount+1, QuestionPayAgain, true
+			c.payoutRowCount, c.question, c.Rows[index].OverridesPayout = c.payoutRowCount+1, QuestionPayAgain, true
+			if c.previous == nil && c.order.IsKeyNew && !c.IsList {
+				c.Rows[index].After = 1 // The override needs an After, and a random key has no refusal that this could override.
+			}
 		}
 	}
 }

@@ -206,6 +206,36 @@ func TestPaymentThatWasLeftToAPayoutIsQuestionedUnderANewKey(t *testing.T) {
 		n.expectRows(phone.settle((*Client).Pay, Order{Key: "first", Outputs: rows}), "rejected/needs_payout")
 		_, err := phone.Pay(Order{Key: "second", Outputs: rows})
 		n.expectError(err, ErrMayBePaid)
+		n.expectRows(phone.settle((*Client).Pay, Order{Key: "random", Outputs: rows, IsKeyNew: true, PaysAgain: true}), "confirmed")
+	})
+}
+
+func TestConsentCoversOnlyThePayoutRowsThatItCounted(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		rows, phone := buildList(2, 5), n.connectPhone(0, lossless)
+		phone.pay("week", rows...)
+		phone.requestCancel("week")
+		phone.waitForStatus("week", StatusCancelled, recoveryTimeout)
+		n.ApprovePayout(ledger.PayoutID(DerivePayoutID("week")), 0, convertOutputs(rows))
+		phone.settle((*Client).Pay, Order{Key: "single", Outputs: rows[:1]})
+		n.expectRows(phone.settle((*Client).Retry, Order{Key: "week", PaysAgain: true}), "confirmed", "rejected/needs_payout")
+	})
+}
+
+func TestAbandonedRowDoesNotHideAnotherWalletsPaymentOfIt(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		rows := buildList(2, 5)
+		n.connectPhone(0, lossless).payAndConfirm("week", rows...)
+		phone := n.restoreFromPhrase(0)
+		phone.settle((*Client).Pay, Order{Key: "week", Outputs: rows})
+		readWallet(phone, func(w *wallet) bool { // As in a copy that had the list queued.
+			for index := range rows {
+				row := &w.history.byKey["week"].Rows[index]
+				row.Status, row.IsAbandoned, row.TransactionID = "dismissed", true, ""
+			}
+			return true
+		})
+		phone.expectQuestion(Order{Key: "again", Outputs: rows}, false, ErrRepeatsLatestList, 10)
 	})
 }
 

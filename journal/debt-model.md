@@ -27,7 +27,7 @@ Against the first version of [asking by recipient](ask-by-recipient.md), 39 of 3
 - Two lists that shared a paid account counted as distinct, so a file under another list's name paid its other rows again.
 
 After those fixes and the tester's, 2 of 10,000 cases on new seeds failed. In the two that were read (206415 and 207013), a paid row with an edited amount was entered under the name of a later list that has its recipient.
-That is a known issue, with `TestKnownIssueEditedRowUnderALaterListsNameIsPaidAgain`.
+An edited row is now compared like a new one (`TestEditedRowUnderALaterListsNameIsQuestioned`).
 
 ## What it leaves out
 

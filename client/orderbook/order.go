@@ -54,6 +54,8 @@ type Row struct {
 	Source string `json:"source,omitempty"`
 	// AttemptEnd is 1 + the Number of the attempt in which an inherited row got its outcome, or 0 if that is not known.
 	AttemptEnd uint64 `json:"attempt_end,omitempty"`
+	// OverridesPayout gives the row's part ledger.OrderPart.OverridesPayout, if the row has an After.
+	OverridesPayout bool `json:"overrides_payout,omitempty"`
 	// IsReversed marks a dropped row whose payout has since paid its recipient again, which it does only after a reversal.
 	IsReversed bool `json:"reversed,omitempty"`
 
@@ -105,7 +107,10 @@ func (r *Row) setOutcome(outcome ledger.Outcome) {
 
 // requeue follows the reply to packet.
 func (r *Row) requeue(packet uint64) {
-	*r = Row{Recipient: r.Recipient, Amount: r.Amount, Offset: r.Offset, After: r.After, Status: StatusQueued, firstPacket: addReplyLag(packet)}
+	*r = Row{
+		Recipient: r.Recipient, Amount: r.Amount, Offset: r.Offset, After: r.After, OverridesPayout: r.OverridesPayout,
+		Status: StatusQueued, firstPacket: addReplyLag(packet),
+	}
 }
 
 func (r Row) isReady(packet uint64) bool { return r.Status == StatusQueued && r.firstPacket <= packet }
@@ -164,8 +169,6 @@ type Order struct {
 	NeedsAmounts bool `json:"needs_amounts,omitempty"`
 	// IsCompared is set by the caller if the user has seen, or waived, the earlier payments that the rows may repeat.
 	IsCompared bool `json:"compared,omitempty"`
-	// OverridesPayout gives each part with an After ledger.OrderPart.OverridesPayout.
-	OverridesPayout bool `json:"overrides_payout,omitempty"`
 
 	// IsKeyNew marks a Key that was entered in this session, and that was random or followed Account.AreKeysNew.
 	IsKeyNew bool `json:"-"`

@@ -182,7 +182,11 @@ func (o *Order) sortRows(indexes []int, sortsByRecipient bool) {
 
 // continuesPart reports whether the row at index of order can join the draft's last part.
 func (d *draft) continuesPart(order *Order, index int) bool {
-	return d.endsWith(order) && d.contents.Orders[len(d.contents.Orders)-1].After == order.Rows[index].After
+	if !d.endsWith(order) {
+		return false
+	}
+	part, row := &d.contents.Orders[len(d.contents.Orders)-1], &order.Rows[index]
+	return part.After == row.After && part.OverridesPayout() == (row.After > 0 && row.OverridesPayout)
 }
 
 func (d *draft) endsWith(order *Order) bool {
@@ -204,6 +208,7 @@ func (d *draft) addRow(order *Order, index int, packet uint64, maxSize int) bool
 		contents.Orders = append(contents.Orders, order.newPart(row.After, packet))
 	}
 	part := &contents.Orders[len(contents.Orders)-1]
+	part.IsContinuation = part.IsContinuation || row.After > 0 && row.OverridesPayout
 	contents.Outputs, part.RowCount = append(contents.Outputs, row.GetOutput()), part.RowCount+1
 	if order.IsList {
 		part.Offsets = append(part.Offsets, row.Offset)
@@ -223,7 +228,7 @@ func (d *draft) addRow(order *Order, index int, packet uint64, maxSize int) bool
 // newPart returns a part without rows. Once a list has an outcome, no further part may pass for its beginning.
 func (o *Order) newPart(after, packet uint64) ledger.OrderPart {
 	part := ledger.OrderPart{ID: ledger.OrderID(o.ID), IsList: o.IsList, IsCancelled: o.CancelRequested, After: after}
-	part.IsContinuation = o.IsList && after == 0 && o.OutcomeEnd > 0 && o.outcomePacket <= packet || after > 0 && o.OverridesPayout
+	part.IsContinuation = o.IsList && after == 0 && o.OutcomeEnd > 0 && o.outcomePacket <= packet
 	return part
 }
 

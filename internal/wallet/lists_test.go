@@ -424,3 +424,18 @@ func TestRejectedRowOfAPayoutWarnsAgainstCash(t *testing.T) {
 		requireNotice(t, Snapshot{}.Summarize(payment), "pay no cash")
 	}
 }
+
+func TestEditedRowUnderALaterListsNameIsQuestioned(t *testing.T) {
+	runPayer(t, func(t *testing.T, p *testPayer) {
+		p.payOrder(buildListOrder("week-1", 1, 2))
+		later := buildListOrder("week-2", 1, 3)
+		later.Outputs[0].Amount, later.IsRepeat = 50, true
+		reply := must(p.enterOrder(later))
+		must(p.Cancel("week-2"))
+		p.waitForReply(reply)
+
+		edited := buildListOrder("week-2", 1)
+		edited.Outputs[0].Amount, edited.PaysCancelled = 11, true
+		p.requireRefusal(edited, KindPaidSince)
+	})
+}

@@ -12,5 +12,6 @@ After `confirm-new-ids` an old ID paid again. After the upgrade from 0.4.0, a re
 **Found in the first version of that fix,** by a language-model tester and by the random model of debts. A row that a later attempt had inherited lost its date, so each now records its attempt. A corrected amount was not compared again.
 A restored wallet dated another phone's order by its own first attempt, and missed what that phone paid before the takeover, so a typed payment now waits for that too. A payment that the ledger had left to a payout passed under a
 new ID once a colleague had paid the row. An attempt of 0.5.0 counted as the user's answer although nothing had been shown, so each attempt now records whether it was compared. `pay --pay-again` was ignored without `--id`.
+A second tester found that an abandoned row hid another copy's payment of it, that an edited amount escaped the comparison, and that the consent to pay a payout's row covered other rows, or none without an ID. That consent is now a field of the row.
 
 **Tests.** client/earlier_test.go, and `TestKeyThatMayBeForgottenIsRefusedUntilTheUserConfirms`.
