@@ -358,3 +358,22 @@ func TestKnownIssuePaymentBeforeTheFirstBalanceOfANewKeyIsNotCompared(t *testing
 		knownissue.ExpectFailure(n.t, violation)
 	})
 }
+
+func TestKnownIssueStaleCopyWithAnOpenCodeRetriesAList(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		phone, rows := n.connectPhone(0, lossless), buildList(2, 5)
+		phone.pay("week", rows...)
+		phone.requestCancel("week")
+		phone.waitForStatus("week", StatusCancelled, recoveryTimeout)
+		backup := phone.copyStore()
+		phone.payAndConfirm("again", rows...)
+		phone.restoreOnline(backup).signUncarriedCodes(1)
+		_, _ = phone.enter((*Client).Retry, Order{Key: "week"}) // A refusal is the right result.
+		time.Sleep(recoveryTimeout)
+		var violation error
+		if n.countCredits()[ledger.Output{Recipient: 10, Amount: 5}] > 1 {
+			violation = errors.New("the stale copy has paid the rows again")
+		}
+		knownissue.ExpectFailure(n.t, violation)
+	})
+}
