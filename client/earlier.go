@@ -77,7 +77,7 @@ func (e *orderEntry) compareWithEarlier(planned *attempt, order Order, logged []
 	}
 	var others []*orderbook.PastOrder
 	for _, own := range slices.Backward(e.history.listOrders()) {
-		if own.IsList || c.comparesSinglePayments() || own.Rows[0].Outcome == ledger.OutcomeNeedsPayout {
+		if own.IsList || c.comparesSinglePayments() || own.Rows[0].Outcome == ledger.OutcomeNeedsPayout || own.Rows[0].IsAbandoned {
 			others = append(others, &orderbook.PastOrder{Order: *own})
 		}
 	}
@@ -247,7 +247,12 @@ func (c *comparison) compareGroup(group []*orderbook.PastOrder) {
 				if old.Outcome == ledger.OutcomeNeedsPayout && old.Amount == c.Rows[index].Amount && age < ComparisonWindow && !c.order.isSale {
 					c.needsPayout[old.Recipient] = true // Once the payout has paid the row, the ledger takes it for a purchase.
 				}
-				if question := c.classifyRow(c.Rows[index], old, other, age); question != "" {
+				question := c.classifyRow(c.Rows[index], old, other, age)
+				// The wallet advises a new key for an abandoned payment, so that key does not show that the debt is new.
+				if group[0].Rows[0].IsAbandoned && old.Status == orderbook.StatusConfirmed && old.Amount == c.Rows[index].Amount && !c.order.isSale {
+					question = cmp.Or(question, QuestionPayAgain)
+				}
+				if question != "" {
 					c.raiseQuestion(question)
 					c.isQuestioned[index], isRaised = c.isQuestioned[index] || old.Status != orderbook.StatusCancelled, true
 				}

@@ -347,6 +347,21 @@ func TestRetriesOfRelease4AreHistory(t *testing.T) {
 	})
 }
 
+func TestAbandonedSinglePaymentIsQuestionedUnderANewKey(t *testing.T) {
+	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
+		rows := buildList(1, 5)
+		n.connectPhone(0, lossless).payAndConfirm("invoice", rows...)
+		phone := n.restoreFromPhrase(0)
+		phone.settle((*Client).Retry, Order{Key: "invoice", Outputs: rows})
+		readWallet(phone, func(w *wallet) bool { // As in a copy that had the payment queued.
+			row := &w.history.byKey["invoice"].Rows[0]
+			row.Status, row.IsAbandoned, row.TransactionID = "dismissed", true, ""
+			return true
+		})
+		phone.expectQuestion(Order{Key: "again", Outputs: rows}, true, ErrMayBePaid, 5)
+	})
+}
+
 func TestKnownIssuePaymentBeforeTheFirstBalanceOfANewKeyIsNotCompared(t *testing.T) {
 	runNetwork(t, 1, useShortDelays, func(n *testNetwork) {
 		n.connectPhone(0, lossless).payAndConfirm("first", newOutput(10, 5))

@@ -71,6 +71,9 @@ func (l *paidLog) loadOrder(key string, data []byte) error {
 	if err := decodeRecord(key, data, order); err != nil {
 		return err
 	}
+	if len(order.Rows) == 0 {
+		return fmt.Errorf("%w: record %q has no rows", ErrStoreCorrupt, key)
+	}
 	if order.IsRead {
 		l.read[key] = order
 	} else {

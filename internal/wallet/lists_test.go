@@ -426,7 +426,7 @@ func TestRejectedRowOfAPayoutWarnsAgainstCash(t *testing.T) {
 }
 
 func TestEditedRowUnderALaterListsNameIsQuestioned(t *testing.T) {
-	runPayer(t, func(t *testing.T, p *testPayer) {
+	runPayer(t, func(_ *testing.T, p *testPayer) {
 		p.payOrder(buildListOrder("week-1", 1, 2))
 		later := buildListOrder("week-2", 1, 3)
 		later.Outputs[0].Amount, later.IsRepeat = 50, true
