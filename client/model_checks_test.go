@@ -228,12 +228,16 @@ func (m *accountModel) checkPayment(payment Payment, debt *modelDebt, executed [
 			isTrue = paidCounts[row.Output] >= 0
 		case row.Reason == ReasonWalletReplaced: // checkAbandoned covers it.
 		case row.Status == StatusDismissed || row.Reason == ReasonOrderConflict:
-			isTrue = mayBePaid[row.Recipient] || !debt.isList && mayBePaid[Account{}]
+			// An edit of an abandoned row is dismissed like that row, since another copy may have paid it.
+			isTrue = mayBePaid[row.Recipient] || !debt.isList && mayBePaid[Account{}] || row.Status == StatusDismissed &&
+				slices.ContainsFunc(payment.Rows, func(old Row) bool {
+					return old.IsDropped && old.Reason == ReasonWalletReplaced && (!debt.isList || old.Recipient == row.Recipient)
+				})
 		case row.Status.IsFinal():
 			isTrue = isRefused[Row{Output: row.Output, Status: row.Status, Reason: row.Reason}]
 		}
 		if !isTrue {
-			m.ledger.t.Fatalf("%s shows %+v, and the ledger has %+v", payment.Key, row, executed[:min(len(executed), 20)])
+			m.ledger.t.Fatalf("%s shows %+v among %+v, and the ledger has %+v", payment.Key, row, payment.Rows[:min(len(payment.Rows), 20)], executed[:min(len(executed), 20)])
 		}
 	}
 }

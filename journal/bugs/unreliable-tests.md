@@ -13,6 +13,7 @@
 | `TestEndToEndRecipientUsesOnlyThePage` | Its camera took a screenshot for the part that the page showed before and after it. On a loaded machine the parts can make a whole cycle meanwhile, so the recording lacked one. This is by reading; it failed in one run | It decodes each screenshot |
 | `home-routers` | Its last validators must start before the genesis time, which was 20 s away. That was too little in two runs with 15 processes for each core | It has 60 s, and awaits the first block |
 | `TestOneActiveWallet`, seed 77977 | The model counted a row against the wrong one of two payments for one debt | It counts only the transactions of the payment that it checks |
+| `TestOneActiveWallet`, seed 364232 | A copy that continues dismissed the edit of a row that it had abandoned. The model allowed `dismissed`, which says that another wallet may have paid, only for the abandoned row itself | It also allows it for a row that replaces that one |
 
 The grid's phase was the product's part. `gridtimer.RoundUp` compared a simulated time with the process's origin by the wall clock, so simulated time depended on the instant at which the machine had booted.
 A time without a monotonic reading is now on a fixed grid (`TestGridOfSimulatedTimeDoesNotDependOnTheMachine`). The product passes only monotonic times. To try another phase, add an offset to `simulatedGridOrigin`.
