@@ -17,3 +17,8 @@
 
 The grid's phase was the product's part. `gridtimer.RoundUp` compared a simulated time with the process's origin by the wall clock, so simulated time depended on the instant at which the machine had booted.
 A time without a monotonic reading is now on a fixed grid (`TestGridOfSimulatedTimeDoesNotDependOnTheMachine`). The product passes only monotonic times. To try another phase, add an offset to `simulatedGridOrigin`.
+
+## Repetitions
+
+The default suite ran 13 times on a loaded machine, at eight phases of the grid (four runs omitted the replica, the simulator, the ledger and the exhaustive models), and the tests of real processes twice, with up to 15 processes for each core. The table has every failure but one.
+In that one, `TestEndToEndUpgradeUnderLoad` of 0.1.0 still had 13 unconfirmed payments three minutes after the upgrade. Its validators had been down for about two minutes, after which a wallet delays its payments on purpose, but that is not traced.
