@@ -186,6 +186,7 @@ A new entry needs a line here, which `go test ./test/docs` verifies.
 - [interface-timing](interface-timing.md): The times of every command, endpoint and library call on large inputs.
 - [costs-since-0.3.0](costs-since-0.3.0.md): What the fixes between 0.3.0 and 0.4.0 cost.
 - [costs-of-format-5](costs-of-format-5.md): Format 5's rules changed neither latency nor data, and cost some memory.
+- [costs-of-format-6](costs-of-format-6.md): Format 6's fixes changed neither the latency nor the data of a healthy network.
 - [code-size](code-size.md): The new rules removed 1,160 lines of product code, against an aim of 3,000.
 
 ## Testing

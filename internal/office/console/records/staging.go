@@ -18,7 +18,8 @@ func (t *Tx) StageRow(payoutID int64, reference string, amount uint64) (isChange
 		return false, fmt.Errorf("household %q is not enrolled", reference)
 	} else if err != nil {
 		return false, err
-	} else if household.ContestedBy != "" && amount != 0 {
+	}
+	if household.ContestedBy != "" && amount != 0 {
 		return false, fmt.Errorf("the account of household %q may be that of household %q; a registrar decides on its page", reference, household.ContestedBy)
 	}
 	statement, arguments := `DELETE FROM staged_rows WHERE payout_id = ? AND account = ?`, []any{payoutID, household.Account}
